@@ -2657,6 +2657,21 @@
     - file: internal/replication/transfer/chunk_reader.go
       old: "if isChained && ("
       new: "if false && isChained && ("
+- name: unverified-copy-supplies-backfill
+  rule: A copy that awaits its comparison supplies no backfill
+  package: ./internal/replication
+  test: TestDoubtfulCopySuppliesNoBackfill
+  edits:
+    - file: internal/replication/transfer_sources.go
+      old: "record.GetUnverifiedNodes()"
+      new: "[]string{}"
+- name: moved-standby-crosses-wan
+  rule: A backfill reads from a complete copy in its own region
+  test: TestMovedStandbyReadsFromItsOwnRegion
+  edits:
+    - file: internal/replication/transfer/source_selection.go
+      old: "g.sources.copies.GetSourceNodes()"
+      new: "[]string{}"
 - name: flushes-share-backfill-rate
   rule: A copy that flushes wait for precedes other first copies
   test: TestSynchronousGroupIsCopiedFirst

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/store"
 )
 
@@ -75,5 +76,21 @@ func TestJobsAreOrderedByUrgency(t *testing.T) {
 	slices.SortFunc(actual, comparePriorities)
 	if !slices.Equal(actual, expected) {
 		t.Errorf("order is %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestRemoteCopyYieldsToTheMirrorOfAnOnlyCopy(t *testing.T) {
+	for _, isOnlyCopy := range []bool{false, true} {
+		owner, _ := startNodePair(t, 1)
+		owner.isOnlyCopy = isOnlyCopy
+		mirror, firstCopy := owner.manager.NewSource(&testNode{isLocal: true}), store.Range{End: 1}
+		owner.runTask(func(task *eventloop.Task) {
+			if owner.group.yieldToSecondCopies(task, mirror, firstCopy) {
+				t.Error("the mirror's chunk has waited")
+			}
+			if hasWaited := owner.group.yieldToSecondCopies(task, owner.source, firstCopy); hasWaited != isOnlyCopy {
+				t.Errorf("the remote chunk: hasWaited=%t, expected %t", hasWaited, isOnlyCopy)
+			}
+		})
 	}
 }

@@ -71,9 +71,9 @@ type testNode struct {
 	state    ReplicaState
 	pins     []*Pin
 
-	hasClients   bool
-	commitCount  uint64
-	requestCount int
+	isLocal, isOnlyCopy bool
+	commitCount         uint64
+	requestCount        int
 	// The session ends during the request with the number failingRequestNumber.
 	failingRequestNumber int
 	// link carries the replies to this node. If it is nil, they arrive at once.
@@ -162,9 +162,9 @@ func (*testNode) AwaitReadTurn(*eventloop.Task, int) {}
 func (*testNode) CheckStoreError(err error) error    { return err }
 
 func (*testNode) IsReady() bool                           { return true }
-func (*testNode) IsRemote() bool                          { return true }
-func (*testNode) IsOnlyCopy() bool                        { return false }
-func (n *testNode) HasClients() bool                      { return n.hasClients }
+func (n *testNode) IsRemote() bool                        { return !n.isLocal }
+func (n *testNode) IsOnlyCopy() bool                      { return n.isOnlyCopy }
+func (*testNode) HasClients() bool                        { return false }
 func (n *testNode) GetNextCommitNumber() uint64           { return n.commitCount }
 func (n *testNode) AwaitCommitStart(task *eventloop.Task) { n.AwaitDurable(task) }
 

@@ -1,0 +1,52 @@
+# Scheduling, sources and speed of backfills
+
+## Problem
+
+- A node copied 64 groups at once. When their home region was lost at 60% of a rebuild, 0 of 16 volumes recovered.
+- Each group had one request in flight, and the node waited for a commit after each 512 KiB. Random data crossed 80 ms at 100 MB/s.
+- Only the owner supplied a hole, so a standby's move within its region crossed the WAN.
+- `backfill_rate` was a fixed 256 MiB/s.
+- A verification walked the index once for each snapshot.
+
+## Order
+
+`transfer/scheduler.go` sorts the backfills at each tick. [Repair](../docs/repair.md) has the rules.
+
+A fixed count of jobs was rejected without a trial: thousands of small holes would each cost a round trip in turn, and a silent source would hold the slots. Every job therefore reads one chunk at once, and a source admits jobs until they fill its window.
+
+Wrong guess: that the window alone measures what a source delivers. Under `backfill_rate` every reply is prompt, so all small groups were admitted, and 0 of 9 were complete after two thirds of the rebuild. The limit now bounds that window.
+
+## Pipeline
+
+The reader cannot know where a chunk ends, since volumes are sparse.
+
+| Option | Result |
+|---|---|
+| The reader requests block ranges, and stores a list of pending chunks | Not built. It must predict the density, and changes the stored `Hole` |
+| The source starts each chunk where the previous one has ended | Chosen. One cursor remains the durable progress. A source of 91abe14 omits `chunk_start`, and gets one request at a time |
+
+Each step, in MB/s, from single runs with one volume of random data and no rate limit:
+
+| Step | Mirror | Standby at 80 ms |
+|---|---|---|
+| Before | 239 | 124 |
+| Chained chunks, and commits of 4 MiB that overlap the insertion | 242 | 238 |
+| Up to four overlapped reads at the source | Not run alone | 335 |
+
+Wrong guess: that the destination's serial commits were the limit within a region. Eight times larger commits gained nothing, because the source walked its index, read and checked each chunk on one thread. The next cursor is known after the walk, so the next chunk now starts then. A repeated read can end elsewhere. The reader detects that from `chunk_start`, and resumes at its own cursor.
+
+The result is 47 to 66% of the disk's random reads, against a target of 80%. All nodes shared four cores of a busy machine, and the remaining limit was not profiled.
+
+## Share of clients
+
+A node with clients reads one chunk of 512 KiB at a time for each backfill, and adds 512 KiB to a commit. In one run at 1,000 commits/s, a mirror's rebuild ran at 186 MB/s. It raised the commit median from 2.0 to 4.0 ms, and p99 from 7.9 to 12.2 ms.
+
+## Verification
+
+The steps of the first snapshot also sum every later pinned state at or below the horizon (`digest_pass.go`). Each version is hashed once. A request that lists all states was rejected, since the cached sums need no new message and also serve an owner of 91abe14. A verification that reads the data still walks the index for each state. The gain in CPU time was not measured.
+
+## What remains separate
+
+The relay and a recovery's fetch share `scanHole` and the hole's cursor with the backfill, so a seal keeps the progress. They keep their own queue, and `interim_fetch.go`, `hedge.go`, `witness_backfill.go`, `isSuppliedByOwner`, `isRelayEnding`, `StopRelayBesideBackfill` and `saveScanProgress` remain. A fetch combines partial sources, appends records above a horizon and orders unpinned ranges, whereas a backfill reads versions from complete copies. Merging them rewrites the path of every failover, and was not attempted. A slow catch-up can therefore still transfer blocks twice.
+
+A replacement node is still one of the owner's partners if any has room.
