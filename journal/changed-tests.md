@@ -415,3 +415,7 @@ A model that wrote none of these changes compared each with its earlier form.
 | `TestLoadNamesTheCauseOfEachError` expects another message for 3, 1 and 1 controllers | As strict: the same input is refused. No case covered the limit of three in a region, so one with four is added |
 | `TestInitRejectsBadInputWithoutWriting` expects another message for 2, 1 and 1 controllers | As strict: the same input is refused |
 | `TestInitAssignsFailureDomains` expects the list of domains instead of `--bootstrap` | As strict: `init_test.go` still requires `--bootstrap`, with the controller's name |
+
+## The default of `backfill_rate`
+
+`TestLoadAppliesDefaultsAndResolvesPaths` expects no limit, which is the new default.
