@@ -37,6 +37,8 @@ Wrong guess: that the destination's serial commits were the limit within a regio
 
 The result is 47 to 66% of the disk's random reads, against a target of 80%. All nodes shared four cores of a busy machine, and the remaining limit was not profiled.
 
+On a quiet machine, `scripts/measure-rebuild` with 16 volumes at 80 ms gave 287 to 301 MB/s, against 243 to 264 MB/s for 91abe14. That release's default limit is 268 MB/s, so this comparison mostly shows the limit's removal.
+
 ## Share of clients
 
 A node with clients reads one chunk of 512 KiB at a time for each backfill, and adds 512 KiB to a commit. In one run at 1,000 commits/s, a mirror's rebuild ran at 186 MB/s. It raised the commit median from 2.0 to 4.0 ms, and p99 from 7.9 to 12.2 ms.

@@ -80,3 +80,29 @@ func TestMovedStandbyReadsFromTheOwnerIfTheNearCopyIsSilent(t *testing.T) {
 		}
 	})
 }
+
+// The synchronous group is the largest, so only its waiting flushes give it precedence.
+func TestLargeSynchronousGroupIsCopiedFirst(t *testing.T) {
+	runScenarioInMode(t, "sync", 1, untilEnd, func(c *scenario) {
+		const asynchronousGroupCount = 8
+		synchronousGroup := c.group
+		c.writeBlocks(0, 1, 2, 3, 4, 5, 6, 7)
+		c.mode, c.callFaultPercent = "async", 0
+		for _, name := range c.listVolumeNames("async", 50)[:asynchronousGroupCount] {
+			c.requireSuccess(c.createVolume(name))
+		}
+		c.waitUntilRepaired()
+		for _, c.group = range c.groups {
+			if c.group != synchronousGroup {
+				c.connectToOwner()
+				c.writeBlocks(0, 1, 2, 3, 4, 5)
+			}
+		}
+		c.task.SleepFor(2 * lossWindow)
+		// The synchronous group then takes 4 s, and all together 28 s.
+		c.group, c.backfillRate = synchronousGroup, 2*store.BlockSizeBytes
+		c.restoreBackup(c.standby, vfs.NewMemory())
+		c.task.SleepFor(15 * time.Second)
+		c.requireSuccess(c.flushAtOwner())
+	})
+}
