@@ -47,8 +47,8 @@ func (c *Coordinator) applyCreatedRemoteCopies(request *epochvolv1.CreateVolumes
 }
 
 // rankRemoteCopy orders the candidates of a group with two remote copies, whose ends usually differ
-// by a few writes. The rank is 2 for the standby and 1 for any other replica, if that needs neither a
-// long fetch nor a comparison. Otherwise it is 0.
+// by a few writes. The rank is 2 for the counted or suspended standby and 1 for any other replica,
+// if that needs neither a long fetch nor a comparison. Otherwise it is 0.
 func (c *Coordinator) rankRemoteCopy(r *recovery, replica *sealedReplica) int {
 	follower, end := r.record.FindFollower(replica.member.Node), replica.getCompleteEnd()
 	if !r.record.NeedsWitnessCopy() || follower == nil || end < replica.getEnd() || c.needsComparison(r.record, follower) {
@@ -59,7 +59,7 @@ func (c *Coordinator) rankRemoteCopy(r *recovery, replica *sealedReplica) int {
 	switch {
 	case end == 0 && r.record.IsStandbyUnproven, end+maxTailSequenceCount < r.choice.fork && !isRecent:
 		return 0
-	case follower == r.record.FindCountedFollower(wire.Role_ROLE_STANDBY):
+	case follower.Member.Node == c.findListedStandby(r.record).GetNode():
 		return 2
 	}
 	return 1

@@ -2674,7 +2674,14 @@
       new: "[]string{}"
 - name: flushes-share-backfill-rate
   rule: A copy that flushes wait for precedes other first copies
-  test: TestSynchronousGroupIsCopiedFirst
+  test: TestLargeSynchronousGroupIsCopiedFirst
+  edits:
+    - file: internal/replication/transfer/scheduler.go
+      old: "isAwaitedByFlushes: g.isAwaitedByFlushes(),"
+      new: "isAwaitedByFlushes: false,"
+- name: backfills-unscheduled
+  rule: A node orders its backfills
+  test: TestRebuildCompletesAFewGroupsAtATime
   edits:
     - file: internal/replication/transfer/backfill.go
       old: "\tm.scheduleJobs(now)\n"
@@ -2714,6 +2721,13 @@
     - file: internal/coordinator/remote_copies.go
       old: "\t\treturn 2\n"
       new: "\t\treturn 1\n"
+- name: suspended-standby-not-preferred
+  rule: A failover prefers a suspended standby that has returned
+  test: TestFailoverPrefersSuspendedStandbyThatHasReturned
+  edits:
+    - file: internal/coordinator/remote_copies.go
+      old: "c.findListedStandby(r.record).GetNode()"
+      new: "r.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetNode()"
 - name: witness-copy-not-awaited
   rule: A rebooting witness causes no new copy
   test: TestRebootedFullWitnessKeepsItsCopy

@@ -133,6 +133,25 @@ func TestFailoverPrefersStandbyThatLacksOnlyTheTail(t *testing.T) {
 	})
 }
 
+// Without an owner, a suspended standby that has returned cannot get its role back before the failover.
+func TestFailoverPrefersSuspendedStandbyThatHasReturned(t *testing.T) {
+	for _, state := range []wire.FollowerState{
+		wire.FollowerState_FOLLOWER_STATE_REMOVING, wire.FollowerState_FOLLOWER_STATE_RETIRED,
+	} {
+		t.Run(state.String(), func(t *testing.T) {
+			runTwoCopyScenario(t, 1, 10*time.Second, func(c *scenario) {
+				powerOn := (&reuseScenario{scenario: c}).powerOffNode(c.standby)
+				c.writeAndFlush()
+				c.waitUntilTrue("the standby is "+state.String(), func() bool {
+					return c.group.record.FindFollower(c.standby.name).GetState() == state
+				})
+				powerOn()
+				c.requireFailoverTo(c.standby)
+			})
+		})
+	}
+}
+
 // With the backfills blocked, the former standby is complete only if it was never released.
 func TestMoveToFullWitnessCopiesNothing(t *testing.T) {
 	runTwoCopyScenario(t, 1, untilEnd, func(c *scenario) {
