@@ -58,17 +58,20 @@ func (i *instance) OpenSession(peer *wire.NodeRecord, lane replication.Lane) rep
 	return session
 }
 
-// isAcceptingSessions returns false until the engine is ready. The engine would close each session only
-// after the peer's first messages, which include a padded lease request, and a peer retries at every tick.
+// isAcceptingSessions returns false until the engine is ready or has tails to offer.
+// The engine would close each session only after the peer's first messages,
+// which include a padded lease request, and a peer retries at every tick.
 func (i *instance) isAcceptingSessions() bool {
 	if !i.wasEngineReady.Load() {
 		ctx, cancel := context.WithTimeout(i.ctx, probeTimeout)
 		defer cancel()
-		if isReady, _ := callEngine(ctx, i, func(reply func(bool)) { reply(i.engine.IsReady()) }); isReady {
-			i.wasEngineReady.Store(true)
-		}
+		isAccepting, _ := callEngine(ctx, i, func(reply func(bool)) {
+			i.wasEngineReady.Store(i.engine.IsReady())
+			reply(i.engine.IsReady() || i.engine.HasUnregisteredTails())
+		})
+		return isAccepting
 	}
-	return i.wasEngineReady.Load()
+	return true
 }
 
 func (i *instance) acceptSession(accepted *transport.Session) transport.Handler {

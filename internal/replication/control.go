@@ -137,6 +137,11 @@ func (e *Engine) applyAssignment(assignment *wire.Assignment, formatVersion uint
 		return errors.New("the quorum has not registered this process")
 	}
 	wasReady := e.IsReady()
+	if !wasReady {
+		for _, p := range e.peerList {
+			e.closeLink(p.accepted[LaneBulk]) // It was accepted without a check of the peer's incarnation.
+		}
+	}
 	if isNewQuorum {
 		e.resetRevisions(assignment)
 	}

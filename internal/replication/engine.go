@@ -247,10 +247,12 @@ func (e *Engine) runTick() {
 	e.tickCount++
 	e.dropExpiredRecords(now)
 	e.updateSpaceState()
+	e.repeatUnregisteredOffers()
 	if e.IsReady() {
 		e.updateRegionBacklogs(now)
 		e.updateRegionShares()
 		e.offerTailsOfSilentOwners(now)
+		e.connectToSilentOwners(now)
 		e.sendTailOffers(now)
 		e.transfers.ExpireTailBuffers(now)
 		for _, p := range e.peerList {

@@ -51,6 +51,8 @@ type link struct {
 	acceptTime  time.Duration
 	isClosed    bool
 	receiver    *receiver
+	// isOwnerUnregistered marks both ends of a bulk session that an unregistered owner has accepted.
+	isOwnerUnregistered bool
 	// isForkRequestPending limits a lease session to one such request, so that they never delay a grant for long.
 	isForkRequestPending bool
 	// For a lease session that this node opened: whether it has delivered a grant, and its last padded request.
@@ -188,12 +190,19 @@ func (e *Engine) HandleMessage(session Session, message *Message) {
 		e.acceptSession(session, message.header.GetHello())
 		return
 	}
+	if l.isOwnerUnregistered && !e.IsReady() {
+		e.handleUnregisteredMessage(l, message.header)
+		messages.ReleaseObject(message)
+		return
+	}
 	p := l.peer
 	if p.incarnation < p.record.GetMinIncarnation() { // acceptSession covers only the sessions that the peer opens.
 		e.closeLink(l)
 		return
 	}
-	if header := message.header; header.StoreId != p.storeID || header.StorePosition > p.storePosition {
+	if header := message.header; l.isOwnerUnregistered || l.lane == LaneBulk && header.GetTailOffer() != nil {
+		l.isOwnerUnregistered = true // Its store ID may be outdated, and must not replace the known position.
+	} else if header.StoreId != p.storeID || header.StorePosition > p.storePosition {
 		p.storeID, p.storePosition = header.StoreId, header.StorePosition
 	}
 	switch kind := message.header.Kind.(type) {
@@ -243,6 +252,8 @@ func (e *Engine) acceptSession(session Session, hello *wire.Hello) {
 		e.logger.Warn("refused a peer", "peer", hello.Node, "cluster_id", hello.ClusterId,
 			"destination_node", hello.DestinationNode, "format_version", hello.FormatVersion)
 		p = nil
+	} else if hello != nil && e.acceptUnregisteredSession(session, hello) {
+		return
 	}
 	isAccepting := e.IsReady() && e.health.filesError == nil
 	if !isAccepting || p == nil || p.record == nil || hello.Incarnation < max(p.incarnation, p.record.MinIncarnation) || hello.Lane > uint32(LaneBulk) {

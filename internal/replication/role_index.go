@@ -16,6 +16,8 @@ type roleIndex struct {
 	witnesses []*group
 	// promotionPeerNames are the followers of the groups whose mirror copy this node holds.
 	promotionPeerNames []string
+	// followedOwnerNames has the owner of each group of which this node is the standby or the witness.
+	followedOwnerNames map[string]bool
 	// tenants has the tenant of each group.
 	tenants        map[string]bool
 	unlistedGroups []*wire.UnlistedGroup
@@ -24,7 +26,7 @@ type roleIndex struct {
 // getRoleIndex requires that the engine is ready, since its identity may change until then.
 func (e *Engine) getRoleIndex() *roleIndex {
 	if e.roleIndex == nil {
-		index := &roleIndex{tenants: map[string]bool{}}
+		index := &roleIndex{tenants: map[string]bool{}, followedOwnerNames: map[string]bool{}}
 		for _, g := range e.listGroups() {
 			index.addGroup(g)
 		}
@@ -47,6 +49,9 @@ func (x *roleIndex) addGroup(g *group) {
 		if !g.isSuccessor() && !g.isReferenceCopy() {
 			x.evictableMirrors = append(x.evictableMirrors, g)
 		}
+	}
+	if role == wire.Role_ROLE_STANDBY || role == wire.Role_ROLE_WITNESS {
+		x.followedOwnerNames[g.metadata.Record.GetOwner().GetNode()] = true
 	}
 	if role == wire.Role_ROLE_WITNESS || g.witnessRelay.pin != nil {
 		x.witnesses = append(x.witnesses, g)

@@ -175,7 +175,7 @@ func (e *Engine) acceptTailOffer(l *link, offer *wire.TailList) {
 // isStoppedOwner reports whether tail, from l, proves that nobody serves the replica's epoch.
 func (g *group) isStoppedOwner(l *link, tail *wire.GroupTail) bool {
 	record := g.metadata.Record
-	return record.Epoch == tail.Epoch && record.Owner.Node == l.peer.name
+	return record.Epoch == tail.Epoch && record.Owner.Node == l.peer.name && !l.isOwnerUnregistered
 }
 
 // getAcceptedTailEnd returns the last record of tail that the replica takes, or 0. A new owner

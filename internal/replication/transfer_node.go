@@ -98,7 +98,12 @@ func (p *peer) getSourceLink() *link {
 // serveSource answers a peer's read from a replica.
 func (e *Engine) serveSource(l *link, request *wire.SourceRequest) {
 	e.scheduler.SpawnTask(func(task *eventloop.Task) {
-		result := l.peer.source.ServeRequest(task, request, l.session.GetQueuedBytes)
+		var result *transfer.Result
+		if l.isOwnerUnregistered {
+			result = e.readUnregisteredTail(task, l, request)
+		} else {
+			result = l.peer.source.ServeRequest(task, request, l.session.GetQueuedBytes)
+		}
 		var records batch
 		for _, record := range result.DecodedRecords {
 			records.appendFragment(createFirstFragment(record), record.Data, record.Buffer)

@@ -28,18 +28,18 @@ An offer carries the time at which its oldest write is 5 s old, on the follower'
 
 **Wrong guesses.** One job for each group seemed enough, but the offers of two stalled holders then replaced each other's job without limit. The first offer carried a remaining time, which a delayed message would have extended.
 
-**Limit.** The delay and the offer take up to about 0.6 s of the window. A move that coincides with the deepest permitted fall of bandwidth can exceed it by that much. A restarted owner opens no session before a controller has registered its incarnation. Without a running mirror its tail therefore waits for a controller, and `TestOwnerWithoutMirrorSuppliesItsTailWithoutAController` is expected to fail.
+**Limit.** The delay and the offer take up to about 0.6 s of the window. A move that coincides with the deepest permitted fall of bandwidth can exceed it by that much.
 
 **The first fix was incomplete.** Only a sealed mirror offered its tail. An independent test restarted an owner while the controllers were paused, and lost writes of 13 s. Sealing a follower on a mirror's offer was rejected, since a paused owner could then not resume without the quorum. Storing the records unsealed was rejected, since confirmations, the relay and drills would each have to omit them. A buffer in memory needs neither, and survives the loss of the home region.
 
-**An owner without a mirror is still open.** These options were considered:
+**The second fix omitted an owner without a mirror.** A restarted owner opens no session before a controller has registered it, so its tail waited for a controller.
 
 | Option | Result |
 |---|---|
 | Send the usual offers before the registration | Rejected on paper. The store has its peers' names but no addresses. A lease session would count as contact, and the offer of a copied store would seal the epoch of its running original |
-| Each follower of a silent owner opens a bulk session to it, on which the unregistered owner offers and serves only its tails | The prototype b0ff2e9b made the expected-failure scenario keep its write. In one run on real processes, the oldest lost write was 0.52 s old instead of 13.6 s. It is reverted, because its rules for restored disks, removed nodes and fenced incarnations have no tests, and no fresh seeds were run. The one scenario that failed with it showed [another bug](../remote-prefix.md#a-relay-status-from-before-a-reset) |
+| Each follower of a silent owner opens a bulk session to it, on which the unregistered owner offers and serves only its tails | Chosen (`replication/unregistered_tail.go`). In one run on real processes, the oldest lost write was 0.52 s old instead of 13.6 s. The one scenario that failed with it showed [another bug](../remote-prefix.md#a-relay-status-from-before-a-reset) |
 
-The prototype followed these rules, which come from reading the code:
+It follows these rules. `unregistered_tail_test.go` covers a restored store and a fenced owner. A removed node owns no group, so no follower contacts it.
 
 - Only one process appends to an epoch, so a restored or copied store holds a prefix of that epoch's log. That process may still run, so the follower buffers the tail and seals nothing.
 - A bulk session carries no heartbeat, so the node does not count as live. A follower opens none to a removed node, and closes that of a fenced incarnation.

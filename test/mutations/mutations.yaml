@@ -540,6 +540,20 @@
     - file: internal/replication/tail_offer.go
       old: "if isPreviousEpoch &&"
       new: "if false && isPreviousEpoch &&"
+- name: unregistered-owner-not-contacted
+  rule: The followers of a silent owner connect to it, so that it can offer its tail without a controller
+  test: TestOwnerWithoutMirrorSuppliesItsTailWithoutAController
+  edits:
+    - file: internal/replication/unregistered_tail.go
+      old: "if isSilent &&"
+      new: "if false && isSilent &&"
+- name: unregistered-owner-seals
+  rule: The offer of an unregistered store, which may be a copy, seals nothing
+  test: TestUnsealedFollowerOnlyBuffersTheTailOfAnUnregisteredOwner
+  edits:
+    - file: internal/replication/tail_offer.go
+      old: " && !l.isOwnerUnregistered"
+      new: ""
 - name: late-tail-counts-as-timely
   rule: A tail that arrives after the loss window is a breach
   test: TestTailThatArrivesLateCountsAsABreach

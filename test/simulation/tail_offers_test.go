@@ -10,7 +10,6 @@ import (
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/wire"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // hasLeftRegion reports whether another region has stored the write o, or a recovery has given it up.
@@ -184,7 +183,7 @@ func TestRestartedOwnerSuppliesItsTailWithoutARecovery(t *testing.T) {
 }
 
 func (c *scenario) restartOwnerWithoutController() (unconfirmedWrite *operation) {
-	c.network.isCallLost = func(*node, *wire.NodeRequest) bool { return true }
+	c.dropControllerCalls()
 	unconfirmedWrite = c.writeUnconfirmed(c.standby)
 	c.restartNode(c.owner)
 	return unconfirmedWrite
@@ -199,7 +198,17 @@ func TestMirrorSuppliesTheTailOfAnOwnerThatRestartsWithoutAController(t *testing
 
 func TestOwnerWithoutMirrorSuppliesItsTailWithoutAController(t *testing.T) {
 	runScenario(t, 1, 10*time.Second, func(c *scenario) {
-		err := c.checkWriteSurvives(c.restartOwnerWithoutController())
-		knownissue.ExpectFailure(t, "A crashed owner without a mirror sends its last writes only once a controller answers", err)
+		c.requireWriteSurvives(c.restartOwnerWithoutController())
+	})
+}
+
+// The unregistered store may be a copy, while the original still serves the epoch.
+func TestUnsealedFollowerOnlyBuffersTheTailOfAnUnregisteredOwner(t *testing.T) {
+	runScenario(t, 1, 10*time.Second, func(c *scenario) {
+		write := c.restartOwnerWithoutController()
+		if c.task.SleepFor(3 * time.Second); c.hasLeftRegion(write) {
+			c.reportFailure("a follower has stored sequence %d before a controller's seal", write.sequence)
+		}
+		c.requireWriteSurvives(write)
 	})
 }

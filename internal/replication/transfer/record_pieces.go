@@ -51,8 +51,8 @@ func (p *partialRecord) countBytes() (byteCount int) {
 	return byteCount
 }
 
-// cutToPiece reduces result to the requested piece of its first record, if that needs several.
-func cutToPiece(request *wire.SourceRequest, result *Result) {
+// CutToPiece reduces result to the requested piece of its first record, if that needs several.
+func CutToPiece(request *wire.SourceRequest, result *Result) {
 	if request.RecordOffset == nil || len(result.DecodedRecords) == 0 {
 		return
 	}

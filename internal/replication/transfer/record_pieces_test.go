@@ -95,7 +95,7 @@ func TestPiecesOfTwoSourcesDoNotShareABlock(t *testing.T) {
 	var result *Result
 	for _, source := range []*store.Record{record, damaged} {
 		result = &Result{SourceReply: &wire.SourceReply{}, DecodedRecords: []*store.Record{source}}
-		cutToPiece(&wire.SourceRequest{MaxBytes: maxBytes, RecordOffset: new(uint32(partial.countBytes()))}, result)
+		CutToPiece(&wire.SourceRequest{MaxBytes: maxBytes, RecordOffset: new(uint32(partial.countBytes()))}, result)
 		partial.pieces = append(partial.pieces, result.RecordPiece)
 	}
 	if err := partial.joinPieces(result); err != nil {

@@ -33,7 +33,7 @@ func (c *Source) ServeRequest(task *eventloop.Task, request *wire.SourceRequest,
 		c.isRereading = false
 		c.manager.options.StateChanged.NotifyWaiters()
 	}
-	cutToPiece(request, result)
+	CutToPiece(request, result)
 	return result
 }
 

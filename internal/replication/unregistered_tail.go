@@ -1,0 +1,115 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/replication/transfer"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A restarted owner knows no peer's address until a controller registers it. So the followers of a
+// silent owner open a bulk session to it, on which it offers and serves its tails and nothing else.
+//
+// Only one process appends to an epoch, so even a restored or copied store holds a prefix of that
+// epoch's log. That process may still run, so the follower buffers the tail and seals nothing.
+// A bulk session carries no heartbeat, so the unregistered node does not count as live.
+
+// connectToSilentOwners opens a bulk session to each silent remote owner that this node follows.
+func (e *Engine) connectToSilentOwners(now time.Duration) {
+	if e.tickCount%offerTickCount != 0 {
+		return
+	}
+	for _, p := range e.peerList {
+		isSilent := p.record != nil && p.isRemote() && p.getSilence(now) > tailSilenceTimeout
+		if isSilent && e.getRoleIndex().followedOwnerNames[p.name] {
+			p.getSourceLink()
+		}
+	}
+}
+
+// HasUnregisteredTails reports whether the node accepts bulk sessions although it is not ready.
+func (e *Engine) HasUnregisteredTails() bool {
+	return e.revision == 0 && !e.isStopped && e.health.filesError == nil && len(e.tailOffers) > 0
+}
+
+func (o *tailOffer) isOfferedTo(nodeName string) bool {
+	record := o.group.metadata.Record
+	return record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetNode() == nodeName ||
+		record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember().GetNode() == nodeName
+}
+
+// acceptUnregisteredSession reports whether it has accepted session. hello must be valid.
+func (e *Engine) acceptUnregisteredSession(session Session, hello *wire.Hello) bool {
+	isOffered := func(offer *tailOffer) bool { return offer.isOfferedTo(hello.Node) }
+	if !e.HasUnregisteredTails() || hello.Lane != uint32(LaneBulk) || hello.Node == "" ||
+		!slices.ContainsFunc(e.tailOffers, isOffered) {
+		return false
+	}
+	p := e.getPeer(hello.Node)
+	l := &link{session: session, peer: p, lane: LaneBulk, isOwnerUnregistered: true}
+	e.closeLink(p.accepted[LaneBulk])
+	p.accepted[LaneBulk], e.sessions[session] = l, l
+	e.sendUnregisteredOffer(l)
+	return true
+}
+
+func (e *Engine) sendUnregisteredOffer(l *link) {
+	list := &wire.TailList{}
+	for _, offer := range e.tailOffers {
+		if offer.isOfferedTo(l.peer.name) {
+			list.Tails = append(list.Tails, offer.encodeTail(grantReceipt{}))
+		}
+	}
+	if len(list.Tails) > 0 {
+		l.sendMessage(&wire.PeerMessage{Kind: &wire.PeerMessage_TailOffer{TailOffer: list}}, nil)
+	}
+}
+
+// repeatUnregisteredOffers restarts the fetches that have failed.
+func (e *Engine) repeatUnregisteredOffers() {
+	if !e.HasUnregisteredTails() || e.tickCount%offerTickCount != 0 {
+		return
+	}
+	for _, p := range e.peerList {
+		if l := p.accepted[LaneBulk]; l != nil {
+			e.sendUnregisteredOffer(l)
+		}
+	}
+}
+
+// handleUnregisteredMessage handles a follower's message while this node is not ready.
+func (e *Engine) handleUnregisteredMessage(l *link, header *wire.PeerMessage) {
+	switch kind := header.Kind.(type) {
+	case *wire.PeerMessage_TailReply:
+		e.applyTailReply(kind.TailReply)
+	case *wire.PeerMessage_SourceRequest:
+		e.serveSource(l, kind.SourceRequest)
+	default:
+		e.closeLink(l)
+	}
+}
+
+// readUnregisteredTail repairs no damage, since a mutation could make a restored store look current.
+func (e *Engine) readUnregisteredTail(task *eventloop.Task, l *link, request *wire.SourceRequest) *transfer.Result {
+	id, start, end := store.GroupID(request.GroupId), store.Sequence(request.After), store.Sequence(request.Through)
+	coversRequest := func(offer *tailOffer) bool {
+		return offer.group.id == id && offer.epoch == store.Epoch(request.Epoch) && offer.isOfferedTo(l.peer.name) &&
+			offer.span.Start <= start && start < end && end <= offer.span.End
+	}
+	result := &transfer.Result{SourceReply: &wire.SourceReply{RequestNumber: request.RequestNumber}}
+	err := fmt.Errorf("node %s is not registered, and serves only its offered tails", e.options.NodeName)
+	isRecordRead := request.Operation == wire.SourceOperation_SOURCE_OPERATION_RECORDS
+	if isRecordRead && slices.ContainsFunc(e.tailOffers, coversRequest) {
+		maxBytes := int(min(max(request.MaxBytes, store.BlockSizeBytes), transfer.MaxSourceBytes))
+		task.RunBlocking(func() { result.DecodedRecords, err = e.store.ReadRecords(id, start, end, maxBytes) })
+	}
+	if err != nil {
+		result.DecodedRecords, result.Error = nil, wire.DescribeError(err)
+	}
+	transfer.CutToPiece(request, result)
+	return result
+}
