@@ -24,7 +24,7 @@ Reviews found these tests less strict than they once were:
 - Some cases of `TestMixIsRarelyThrottledOnAHealthyLink` and `TestFewLightWritesAreThrottled` allow more throttling, which is the cost of the smaller budget.
 - `TestFailoverUsesAWitnessThatHoldsTheTrimmedGroup` does not check writes after the failover, which is a known issue.
 
-## Withdrawn changes
+## Tail offers
 
-- The tail offers of an unregistered owner (2de74568) and of a restarted mirror (abd682e7) keep the writes on real processes. Without the second, a mirror that restarts while its owner stays down does not send the writes on its disk. The second makes `TestLateMirrorRepairsOldOwnersLostWrite` and `TestAbsentMirrorSuppliesListThatBothHoldersLost` fail.
-- With the first and the pipelined backfill (36039e78 to a96f3a81), `TestResizeSurvivesAStandbyOutageAndAFailover` failed in two of two full runs. In the first, a restarted node of the standby's region had not registered, and the witness was promoted. The cause is unknown. 20841fe5 has all of these changes.
+- The offer of a restarted node has no deadline. After a lossless failover from such a tail, the new owner therefore counted a breach of 15 to 19 s (one run). Until the seal the tail was only in the followers' memory, so the breach may be right.
+- Owner, standby and witness restarted while the controllers were paused, and the home region was then lost. Two volumes had no failover after 45 s, also with 91abe14 (one run each). The reason was not recorded.

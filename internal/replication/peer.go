@@ -51,8 +51,8 @@ type link struct {
 	acceptTime  time.Duration
 	isClosed    bool
 	receiver    *receiver
-	// isOwnerUnregistered marks both ends of a bulk session that an unregistered owner has accepted.
-	isOwnerUnregistered bool
+	// isSourceUnregistered marks both ends of a bulk session that an unregistered node has accepted.
+	isSourceUnregistered bool
 	// isForkRequestPending limits a lease session to one such request, so that they never delay a grant for long.
 	isForkRequestPending bool
 	// For a lease session that this node opened: whether it has delivered a grant, and its last padded request.
@@ -190,7 +190,7 @@ func (e *Engine) HandleMessage(session Session, message *Message) {
 		e.acceptSession(session, message.header.GetHello())
 		return
 	}
-	if l.isOwnerUnregistered && !e.IsReady() {
+	if l.isSourceUnregistered && !e.IsReady() {
 		e.handleUnregisteredMessage(l, message.header)
 		messages.ReleaseObject(message)
 		return
@@ -200,8 +200,8 @@ func (e *Engine) HandleMessage(session Session, message *Message) {
 		e.closeLink(l)
 		return
 	}
-	if header := message.header; l.isOwnerUnregistered || l.lane == LaneBulk && header.GetTailOffer() != nil {
-		l.isOwnerUnregistered = true // Its store ID may be outdated, and must not replace the known position.
+	if header := message.header; l.isSourceUnregistered || l.lane == LaneBulk && header.GetTailOffer() != nil {
+		l.isSourceUnregistered = true // Its store ID may be outdated, and must not replace the known position.
 	} else if header.StoreId != p.storeID || header.StorePosition > p.storePosition {
 		p.storeID, p.storePosition = header.StoreId, header.StorePosition
 	}

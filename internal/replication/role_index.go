@@ -16,8 +16,9 @@ type roleIndex struct {
 	witnesses []*group
 	// promotionPeerNames are the followers of the groups whose mirror copy this node holds.
 	promotionPeerNames []string
-	// followedOwnerNames has the owner of each group of which this node is the standby or the witness.
-	followedOwnerNames map[string]bool
+	// tailHolders maps the owner of each group of which this node is the standby or the witness
+	// to the names of the nodes that hold its unconfirmed writes: itself and its mirrors.
+	tailHolders map[string][]string
 	// tenants has the tenant of each group.
 	tenants        map[string]bool
 	unlistedGroups []*wire.UnlistedGroup
@@ -26,13 +27,23 @@ type roleIndex struct {
 // getRoleIndex requires that the engine is ready, since its identity may change until then.
 func (e *Engine) getRoleIndex() *roleIndex {
 	if e.roleIndex == nil {
-		index := &roleIndex{tenants: map[string]bool{}, followedOwnerNames: map[string]bool{}}
+		index := &roleIndex{tenants: map[string]bool{}, tailHolders: map[string][]string{}}
 		for _, g := range e.listGroups() {
 			index.addGroup(g)
 		}
 		e.roleIndex = index
 	}
 	return e.roleIndex
+}
+
+func (x *roleIndex) addTailHolders(record *wire.GroupRecord) {
+	ownerName := record.GetOwner().GetNode()
+	mirrorName := record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember().GetNode()
+	for _, name := range [...]string{ownerName, mirrorName} {
+		if name != "" && !slices.Contains(x.tailHolders[ownerName], name) {
+			x.tailHolders[ownerName] = append(x.tailHolders[ownerName], name)
+		}
+	}
 }
 
 func (x *roleIndex) addGroup(g *group) {
@@ -51,7 +62,7 @@ func (x *roleIndex) addGroup(g *group) {
 		}
 	}
 	if role == wire.Role_ROLE_STANDBY || role == wire.Role_ROLE_WITNESS {
-		x.followedOwnerNames[g.metadata.Record.GetOwner().GetNode()] = true
+		x.addTailHolders(g.metadata.Record)
 	}
 	if role == wire.Role_ROLE_WITNESS || g.witnessRelay.pin != nil {
 		x.witnesses = append(x.witnesses, g)

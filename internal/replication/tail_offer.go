@@ -66,15 +66,22 @@ func (o *owner) offerOwnerTail() {
 	o.group.offerTail(store.Range{Start: o.confirmed, End: max(o.acknowledged, o.fork)}, deadline)
 }
 
-// offerStoredTail offers what an earlier process has left as the owner.
+// offerStoredTail offers what an earlier process has left as the owner or the mirror.
 func (g *group) offerStoredTail() {
-	e, member := g.engine, g.metadata.Record.GetOwner()
-	if member.GetNode() == e.options.NodeName && member.StoreId == e.identity.StoreId {
-		g.offerTail(cutBeforeFirst(store.Range{Start: g.horizon, End: g.end}, g.listOwnedLargeRecords()), 0)
+	e, record := g.engine, g.metadata.Record
+	mirror := record.FindCountedFollower(wire.Role_ROLE_MIRROR)
+	for _, member := range [...]*wire.Member{record.GetOwner(), mirror.GetMember()} {
+		if member.GetNode() == e.options.NodeName && member.StoreId == e.identity.StoreId {
+			g.offerTail(cutBeforeFirst(store.Range{Start: g.horizon, End: g.end}, g.listOwnedLargeRecords()), 0)
+		}
 	}
 }
 
 func (g *group) offerMirrorTail() {
+	if g.mirror.getEnd() < g.end { // The owner has sent nothing since this node's restart.
+		g.offerStoredTail()
+		return
+	}
 	var deadline time.Duration
 	if len(g.arrivals) > 0 && g.mirror.horizon >= store.Sequence(g.metadata.Record.GetFork()) {
 		deadline = g.arrivals[0].startTime + LossWindow // An inherited write is older than its arrival.
@@ -175,7 +182,7 @@ func (e *Engine) acceptTailOffer(l *link, offer *wire.TailList) {
 // isStoppedOwner reports whether tail, from l, proves that nobody serves the replica's epoch.
 func (g *group) isStoppedOwner(l *link, tail *wire.GroupTail) bool {
 	record := g.metadata.Record
-	return record.Epoch == tail.Epoch && record.Owner.Node == l.peer.name && !l.isOwnerUnregistered
+	return record.Epoch == tail.Epoch && record.Owner.Node == l.peer.name && !l.isSourceUnregistered
 }
 
 // getAcceptedTailEnd returns the last record of tail that the replica takes, or 0. A new owner

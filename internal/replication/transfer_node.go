@@ -99,7 +99,7 @@ func (p *peer) getSourceLink() *link {
 func (e *Engine) serveSource(l *link, request *wire.SourceRequest) {
 	e.scheduler.SpawnTask(func(task *eventloop.Task) {
 		var result *transfer.Result
-		if l.isOwnerUnregistered {
+		if l.isSourceUnregistered {
 			result = e.readUnregisteredTail(task, l, request)
 		} else {
 			result = l.peer.source.ServeRequest(task, request, l.session.GetQueuedBytes)

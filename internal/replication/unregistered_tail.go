@@ -11,22 +11,29 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// A restarted owner knows no peer's address until a controller registers it. So the followers of a
-// silent owner open a bulk session to it, on which it offers and serves its tails and nothing else.
+// A restarted node knows no peer's address until a controller registers it. So the followers of a
+// silent owner open a bulk session to it and to its mirror, on which an unregistered node offers
+// and serves its tails and nothing else.
 //
 // Only one process appends to an epoch, so even a restored or copied store holds a prefix of that
 // epoch's log. That process may still run, so the follower buffers the tail and seals nothing.
 // A bulk session carries no heartbeat, so the unregistered node does not count as live.
 
-// connectToSilentOwners opens a bulk session to each silent remote owner that this node follows.
+// connectToSilentOwners opens a bulk session to each silent remote owner that this node follows,
+// and to its mirrors.
 func (e *Engine) connectToSilentOwners(now time.Duration) {
 	if e.tickCount%offerTickCount != 0 {
 		return
 	}
 	for _, p := range e.peerList {
 		isSilent := p.record != nil && p.isRemote() && p.getSilence(now) > tailSilenceTimeout
-		if isSilent && e.getRoleIndex().followedOwnerNames[p.name] {
-			p.getSourceLink()
+		if !isSilent {
+			continue
+		}
+		for _, name := range e.getRoleIndex().tailHolders[p.name] {
+			if holder := e.peers[name]; holder != nil && holder.record != nil {
+				holder.getSourceLink()
+			}
 		}
 	}
 }
@@ -50,7 +57,7 @@ func (e *Engine) acceptUnregisteredSession(session Session, hello *wire.Hello) b
 		return false
 	}
 	p := e.getPeer(hello.Node)
-	l := &link{session: session, peer: p, lane: LaneBulk, isOwnerUnregistered: true}
+	l := &link{session: session, peer: p, lane: LaneBulk, isSourceUnregistered: true}
 	e.closeLink(p.accepted[LaneBulk])
 	p.accepted[LaneBulk], e.sessions[session] = l, l
 	e.sendUnregisteredOffer(l)

@@ -48,5 +48,7 @@ It follows these rules. `unregistered_tail_test.go` covers a restored store and 
 - The owner cannot check a follower's incarnation yet, so it closes these sessions at its first assignment.
 - `isAcceptingSessions` in `internal/node` must change too, which the simulation does not cover.
 
+**The third fix omitted a restarted mirror.** An independent test crashed a region with the controllers paused, restarted only the mirror, and lost writes of 9.6 s. A mirror now offers the tail in its store, registered or not, and the followers of a silent owner connect to its mirror too. That store can be ahead of the owner's. This does not make the owner look restored, since a seal reports the buffered records as fetched. Followers of 91abe14 take no offers, so the fix holds once they are upgraded.
+
 **Tests.** `TestSealsKeepNoWriteFromAReachableRegion` combines four changes of owner with five patterns of lost calls. Without the offers, 18 of its 20 cases lose the write, and 1 of 1,500 random seeds fails.
 On real processes, the reproduction lost writes of 5.5 to 5.9 s in 5 of 5 runs of 91abe14, and no write in 10 runs with the fix. Three clusters shared four cores.

@@ -545,15 +545,29 @@
   test: TestOwnerWithoutMirrorSuppliesItsTailWithoutAController
   edits:
     - file: internal/replication/unregistered_tail.go
-      old: "if isSilent &&"
-      new: "if false && isSilent &&"
+      old: "if !isSilent {"
+      new: "if true || !isSilent {"
 - name: unregistered-owner-seals
   rule: The offer of an unregistered store, which may be a copy, seals nothing
   test: TestUnsealedFollowerOnlyBuffersTheTailOfAnUnregisteredOwner
   edits:
     - file: internal/replication/tail_offer.go
-      old: " && !l.isOwnerUnregistered"
+      old: " && !l.isSourceUnregistered"
       new: ""
+- name: restarted-mirror-offers-nothing
+  rule: A restarted mirror offers the tail in its store
+  test: TestRestartedMirrorSuppliesTheTailOfAnAbsentOwner
+  edits:
+    - file: internal/replication/tail_offer.go
+      old: "if g.mirror.getEnd() < g.end {"
+      new: "if false {"
+- name: unregistered-mirror-not-contacted
+  rule: The followers of a silent owner connect to its mirror too
+  test: TestRestartedMirrorSuppliesTheTailOfAnAbsentOwner
+  edits:
+    - file: internal/replication/role_index.go
+      old: "{ownerName, mirrorName}"
+      new: "{ownerName, mirrorName[:0]}"
 - name: late-tail-counts-as-timely
   rule: A tail that arrives after the loss window is a breach
   test: TestTailThatArrivesLateCountsAsABreach

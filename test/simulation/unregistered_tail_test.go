@@ -71,3 +71,32 @@ func TestFollowersIgnoreTheTailOfAFencedUnregisteredOwner(t *testing.T) {
 		}
 	})
 }
+
+func TestRestartedMirrorSuppliesTheTailOfAnAbsentOwner(t *testing.T) {
+	t.Parallel()
+	for name, isCallLost := range map[string]func(*node, *wire.NodeRequest) bool{
+		"unregistered": func(*node, *wire.NodeRequest) bool { return true },
+		"registered":   func(_ *node, request *wire.NodeRequest) bool { return isSealCall(request) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 2, 10*time.Second, func(c *scenario) {
+				mirror := c.waitUntilMirrorComplete()
+				c.network.isCallLost = isCallLost
+				write := c.writeUnconfirmed(nil)
+				c.task.SleepFor(200 * time.Millisecond) // The mirror commits the write.
+				c.owner.killProcess()
+				c.beginOutage(c.owner, untilEnd)
+				c.restartNode(mirror)
+				if name == "registered" {
+					c.blockSessions(func(from *endpoint) bool { return from.node == mirror })
+					c.waitUntilTrue("the mirror's registration", func() bool {
+						return mirror.instance != nil && mirror.instance.engine.IsReady()
+					})
+					c.blockSessions(nil)
+					c.task.SleepFor(2 * time.Second)
+				}
+				c.requireWriteSurvives(write)
+			})
+		})
+	}
+}
