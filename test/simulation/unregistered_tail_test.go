@@ -88,11 +88,12 @@ func TestRestartedMirrorSuppliesTheTailOfAnAbsentOwner(t *testing.T) {
 				c.beginOutage(c.owner, untilEnd)
 				c.restartNode(mirror)
 				if name == "registered" {
-					c.blockSessions(func(from *endpoint) bool { return from.node == mirror })
+					isLogBlocked := c.network.isSessionBlocked
+					c.blockSessions(func(from *endpoint) bool { return isLogBlocked(from) || from.node == mirror })
 					c.waitUntilTrue("the mirror's registration", func() bool {
 						return mirror.instance != nil && mirror.instance.engine.IsReady()
 					})
-					c.blockSessions(nil)
+					c.blockSessions(isLogBlocked)
 					c.task.SleepFor(2 * time.Second)
 				}
 				c.requireWriteSurvives(write)
