@@ -419,3 +419,7 @@ A model that wrote none of these changes compared each with its earlier form.
 ## The default of `backfill_rate`
 
 `TestLoadAppliesDefaultsAndResolvesPaths` expects no limit, which is the new default.
+
+## The order in which archive holders are wiped
+
+`wipeArchiveHolders` wipes the same two stores, but the group's owner last. If the other holder was the witness and the standby was down, the earlier order destroyed the owner's and the witness's stores within one recovery, which rightly needs a forced promotion. Which node held the second copy depended on the seed. This change has had no independent review.

@@ -163,6 +163,7 @@ func (c *Coordinator) readPageFromHolders(
 ) (*wire.ArchivePage, error) {
 	holders := c.listArchiveNodes(report)
 	page, err := c.readArchivePage(task, g, report, holders, request)
+	c.repairPageFromAbsentMirrors(task, g, report, page, request)
 	isIntact := err == nil && len(page.CorruptSequences) == 0
 	latest := g.record.FindReport(report.NewEpoch)
 	if isIntact || latest == nil || slices.Equal(holders, c.listArchiveNodes(latest)) {
@@ -207,6 +208,21 @@ func (c *Coordinator) readArchivePage(
 		return nil, err
 	}
 	return best, nil
+}
+
+// repairPageFromAbsentMirrors replaces the corrupt writes of page from the mirrors that have returned.
+// A mirror's own list can be shorter than the report's, so it is no source of a whole page.
+func (c *Coordinator) repairPageFromAbsentMirrors(
+	task *eventloop.Task, g *group, report *wire.FailoverReport, page *wire.ArchivePage,
+	request *epochvolv1.ListLostWritesRequest,
+) {
+	for _, mirror := range report.ListAbsentMirrors() {
+		if n := c.findStore(mirror); len(page.GetCorruptSequences()) > 0 && n.isReachable(c.getTime()) {
+			if other, err := c.fetchArchivePage(task, n, g, report, request); err == nil {
+				replaceCorruptWrites(page, other)
+			}
+		}
+	}
 }
 
 func (c *Coordinator) fetchArchivePage(

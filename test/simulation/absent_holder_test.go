@@ -25,9 +25,15 @@ func (c *scenario) completeReportWithAbsentOwner() {
 	c.stopUntilReplaced(c.owner)
 }
 
+// wipeArchiveHolders wipes the group's owner last. A recovery that waits for an absent standby
+// replaces no witness, and the loss of both stores needs a forced promotion.
 func (c *scenario) wipeArchiveHolders() {
 	c.blockArchiveCopies()
-	for _, holder := range c.listArchiveHolders() {
+	holders := c.listArchiveHolders()
+	if holders[0].name == c.group.record.Owner.Node {
+		slices.Reverse(holders)
+	}
+	for _, holder := range holders {
 		c.restoreBackup(holder, vfs.NewMemory())
 		c.task.SleepFor(time.Minute)
 	}

@@ -133,3 +133,20 @@ func TestLateMirrorRepairsOldOwnersLostWrite(t *testing.T) {
 		c.requireIntactLostWrites()
 	})
 }
+
+func TestListingReadsFromAReturnedMirrorBeforeTheRepair(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		mirror := c.loseVictimThatOnlyMirrorHasIntact()
+		c.endAllFaults()
+		mirror.cutPower()
+		c.beginOutage(mirror, untilEnd)
+		c.task.SleepFor(3 * c.timeouts.NodeTimeout)
+		c.endAllFaults()
+		c.blockArchiveCopies()
+		c.waitUntilTrue("the mirror's registration", func() bool {
+			return mirror.instance != nil && mirror.instance.engine.IsReady()
+		})
+		c.task.SleepFor(time.Second)
+		c.requireIntactLostWrites()
+	})
+}
