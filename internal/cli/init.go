@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochvol/epochvol/internal/config"
+	"github.com/epochvol/epochvol/internal/hostsetup"
 	"github.com/epochvol/epochvol/internal/security"
 )
 
@@ -31,6 +32,7 @@ const (
 type initOptions struct {
 	outputDirectory                string
 	nodeHosts, controllerHosts     []string
+	diskMountPoints                []string
 	failureDomains                 []string
 	nodesPerHost                   int
 	capacity                       config.ByteSize
@@ -69,6 +71,9 @@ func newInitCommand(app *application) *cobra.Command {
 	flags.StringArrayVar(&options.nodeHosts, "nodes", nil, "the storage hosts of one region, as `REGION=HOST,...`")
 	flags.StringArrayVar(&options.controllerHosts, "controllers", nil, "one to three controller hosts of one region, as `REGION=HOST,...` (default: its first storage host)")
 	flags.IntVar(&options.nodesPerHost, "nodes-per-host", 1, "`count` of node processes on each storage host")
+	flags.StringSliceVar(&options.diskMountPoints, "disks", nil,
+		"the mount points of each storage host's disks, as `PATH,...`; each disk gets one node")
+	command.MarkFlagsMutuallyExclusive("disks", "nodes-per-host")
 	flags.StringArrayVar(&options.failureDomains, "failure-domain", nil,
 		"storage hosts that can fail together, as `DOMAIN=HOST,...` (default: each host is its own domain)")
 	flags.Var(&options.capacity, "capacity", "disk space of each node, such as 2TiB")
@@ -128,6 +133,9 @@ func (o *initOptions) buildCluster() (*config.Cluster, error) {
 	if o.nodesPerHost < 1 || o.nodesPerHost > maxInitNodesPerHost {
 		return nil, fmt.Errorf("--nodes-per-host is %d: expected 1 to %d", o.nodesPerHost, maxInitNodesPerHost)
 	}
+	if err := validateDisks(o.diskMountPoints); err != nil {
+		return nil, err
+	}
 	if !filepath.IsAbs(o.dataDirectory) {
 		return nil, fmt.Errorf("--data-dir %q is not an absolute path", o.dataDirectory)
 	}
@@ -158,10 +166,11 @@ func (o *initOptions) buildCluster() (*config.Cluster, error) {
 				APIAddress: allocateAddress(host, o.apiPort), QuorumAddress: allocateAddress(host, o.quorumPort),
 			})
 		}
-		for index, host := range slices.Repeat(nodeHosts[region], o.nodesPerHost) {
-			name := fmt.Sprintf("%s-%d", region, index+1)
+		for index, location := range o.listNodeLocations(nodeHosts[region]) {
+			name, host := fmt.Sprintf("%s-%d", region, index+1), location.host
 			cluster.Nodes = append(cluster.Nodes, config.Node{
-				Name: name, Region: region, ListenHost: o.chooseListenHost(host), DataDirectory: filepath.Join(o.dataDirectory, name), Capacity: o.capacity,
+				Name: name, Region: region, ListenHost: o.chooseListenHost(host),
+				DataDirectory: filepath.Join(location.parentDirectory, name), Capacity: o.capacity,
 				NBDAddress: allocateAddress(host, o.nbdPort), PeerAddress: allocateAddress(host, o.peerPort), ControlAddress: allocateAddress(host, o.controlPort),
 				FailureDomain: domainsByHost[host], IndexMemory: o.indexMemory,
 			})
@@ -211,7 +220,6 @@ func writeNewCluster(cluster *config.Cluster, outputDirectory string) error {
 }
 
 func (a *application) printDeploymentSteps(cluster *config.Cluster, outputDirectory string) error {
-	const installedConfigPath = "/etc/epochvol/" + initConfigFileName
 	identitiesByHost := map[string][]security.Identity{}
 	addProcess := func(address string, identity security.Identity) {
 		host, _, _ := net.SplitHostPort(address) // The cluster is validated.
@@ -223,19 +231,20 @@ func (a *application) printDeploymentSteps(cluster *config.Cluster, outputDirect
 	for _, node := range cluster.Nodes {
 		addProcess(node.ControlAddress, security.Identity{Role: security.RoleNode, Name: node.Name})
 	}
-	var copyRows, startRows [][]string
+	var copyRows, setupRows, startRows [][]string
 	for _, host := range slices.Sorted(maps.Keys(identitiesByHost)) {
 		paths := []string{initConfigFileName}
 		for _, identity := range identitiesByHost[host] {
 			if cluster.Security.CertificateDirectory != "" {
 				paths = append(paths, security.GetFiles(initCertificateDirectoryName, identity).Directory)
 			}
-			commandLine := fmt.Sprintf("epochvol %s --config %s --name %s", identity.Role, installedConfigPath, identity.Name)
+			commandLine := fmt.Sprintf("epochvol %s --config %s --name %s", identity.Role, hostsetup.ConfigPath, identity.Name)
 			if identity.Role == security.RoleController {
 				commandLine += " --bootstrap"
 			}
 			startRows = append(startRows, []string{"   " + host, commandLine})
 		}
+		setupRows = append(setupRows, []string{"   " + host, "sudo epochvol setup " + host + " --bootstrap"})
 		copyRows = append(copyRows, []string{"   " + host, strings.Join(paths, " ")})
 	}
 
@@ -246,7 +255,11 @@ func (a *application) printDeploymentSteps(cluster *config.Cluster, outputDirect
 	if err := a.printTable(nil, copyRows); err != nil {
 		return err
 	}
-	a.printLine("\n2. Start the processes. Pass --bootstrap at this first start only:")
+	a.printLine("\n2. Start the processes. Pass --bootstrap at this first start only. With the package:")
+	if err := a.printTable(nil, setupRows); err != nil {
+		return err
+	}
+	a.printLine("\n   Or without systemd:")
 	if err := a.printTable(nil, startRows); err != nil {
 		return err
 	}

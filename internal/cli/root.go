@@ -76,7 +76,8 @@ func newRootCommand(app *application) *cobra.Command {
 	})
 	root.AddCommand(
 		newDemoCommand(app), newLocalCommand(app), newWANCommand(app),
-		newInitCommand(app), newCertificateCommand(app), newNodeCommand(app), newControllerCommand(app), newQuorumCommand(app),
+		newInitCommand(app), newSetupCommand(app),
+		newCertificateCommand(app), newNodeCommand(app), newControllerCommand(app), newQuorumCommand(app),
 		newStatusCommand(app), newVolumeCommand(app), newSnapshotCommand(app), newDrillCommand(app), newFailoverCommand(app), newRegionCommand(app),
 		newEventsCommand(app), newIncidentCommand(app),
 		newTenantCommand(app), newAttachCommand(app), newAttachmentCommand(app), newBenchCommand(app), newCheckCommand(app))

@@ -287,3 +287,10 @@ func (v validator) checkEmulation() error {
 	}
 	return nil
 }
+
+// IsAddressOnHost reports whether address is HOST:PORT with any spelling of host.
+func IsAddressOnHost(address, host string) bool {
+	addressHost, _, addressErr := parseAddress(address)
+	normalizedHost, _, hostErr := parseAddress(net.JoinHostPort(host, "1"))
+	return addressErr == nil && hostErr == nil && addressHost == normalizedHost
+}

@@ -1,0 +1,66 @@
+package hostsetup
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sys/unix"
+)
+
+type filesystem struct {
+	deviceID, sizeBytes uint64
+}
+
+// inspectFilesystem describes the filesystem that holds path, or that would hold it once created.
+func inspectFilesystem(path string) (filesystem, error) {
+	var status unix.Stat_t
+	var usage unix.Statfs_t
+	err := errors.Join(unix.Stat(path, &status), unix.Statfs(path, &usage))
+	if errors.Is(err, fs.ErrNotExist) {
+		return inspectFilesystem(filepath.Dir(path))
+	} else if err != nil {
+		return filesystem{}, fmt.Errorf("inspect the filesystem of %s: %w", path, err)
+	}
+	return filesystem{deviceID: status.Dev, sizeBytes: usage.Blocks * uint64(usage.Bsize)}, nil
+}
+
+// checkDisks detects a disk that is not mounted. If the nodes have different parent directories, as
+// `init --disks` writes them, then each parent needs a filesystem of its own, other than the root's.
+// In any case, a filesystem must be as large as the capacities of its nodes.
+func checkDisks(units []Unit, inspect func(path string) (filesystem, error)) error {
+	nodes := slices.DeleteFunc(slices.Clone(units), func(unit Unit) bool { return unit.capacityBytes == 0 })
+	hasSeveralDisks := slices.ContainsFunc(nodes, func(node Unit) bool {
+		return filepath.Dir(node.DataDirectory) != filepath.Dir(nodes[0].DataDirectory)
+	})
+	root, err := inspect("/")
+	if err != nil {
+		return err
+	}
+	pathsByDevice, capacitiesByDevice := map[uint64]string{root.deviceID: "/"}, map[uint64]uint64{}
+	var failures []error
+	for _, node := range nodes {
+		found, err := inspect(node.DataDirectory)
+		if err != nil {
+			return err
+		}
+		diskPath := filepath.Dir(node.DataDirectory)
+		if pathsByDevice[found.deviceID] == "" {
+			pathsByDevice[found.deviceID] = diskPath
+		}
+		capacitiesByDevice[found.deviceID] += node.capacityBytes
+		switch otherPath, capacityBytes := pathsByDevice[found.deviceID], capacitiesByDevice[found.deviceID]; {
+		case hasSeveralDisks && otherPath != diskPath:
+			failures = append(failures, fmt.Errorf("%s of node %s is on the same filesystem as %s: mount its disk",
+				diskPath, node.Identity.Name, otherPath))
+		case capacityBytes > found.sizeBytes:
+			failures = append(failures, fmt.Errorf(
+				"the filesystem of %s has %s, and its nodes need %s: mount its disk, or lower capacity",
+				node.DataDirectory, humanize.IBytes(found.sizeBytes), humanize.IBytes(capacityBytes)))
+		}
+	}
+	return errors.Join(failures...)
+}

@@ -1,0 +1,109 @@
+package hostsetup
+
+import (
+	"fmt"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/epochvol/epochvol/internal/config"
+)
+
+// createCores numbers the CPUs as Linux does on x86: every first thread, and then every second.
+func createCores(coreCount, threadCount int) []core {
+	cores := make([]core, coreCount)
+	for cpu := range coreCount * threadCount {
+		cores[cpu%coreCount].cpus = append(cores[cpu%coreCount].cpus, cpu)
+	}
+	return cores
+}
+
+func TestNodesGetWholeCores(t *testing.T) {
+	for _, test := range []struct {
+		coreCount, threadCount, nodeCount int
+		expected                          string
+	}{
+		{4, 2, 2, "[[0 1 4 5] [2 3 6 7]]"},
+		{7, 1, 3, "[[0 1] [2 3] [4 5 6]]"},
+		{2, 2, 2, "[[0 2] [1 3]]"},
+		{5, 1, 3, "[[] [] []]"},
+		{2, 4, 3, "[[] [] []]"},
+		{8, 2, 1, "[[]]"},
+		{8, 2, 0, "[]"},
+	} {
+		actual := fmt.Sprint(divideCores(createCores(test.coreCount, test.threadCount), test.nodeCount))
+		if actual != test.expected {
+			t.Errorf("%+v: the shares are %s", test, actual)
+		}
+	}
+}
+
+func TestCoresCoverEveryAllowedCPU(t *testing.T) {
+	cores, err := listCores()
+	cpuCount := 0
+	for _, c := range cores {
+		cpuCount += len(c.cpus)
+	}
+	if err != nil || cpuCount != runtime.NumCPU() {
+		t.Errorf("cores=%v err=%v, expected %d CPUs", cores, err, runtime.NumCPU())
+	}
+}
+
+func createCluster(dataDirectories ...string) *config.Cluster {
+	cluster := &config.Cluster{Nodes: []config.Node{{Name: "other", PeerAddress: "b.example:11000"}}}
+	for index, directory := range dataDirectories {
+		cluster.Nodes = append(cluster.Nodes, config.Node{
+			Name: fmt.Sprint("east-", index+1), PeerAddress: fmt.Sprint("a.example:", 11000+index),
+			DataDirectory: directory, Capacity: 1 << 30,
+		})
+	}
+	return cluster
+}
+
+func TestDropInNamesTheDirectoryAndTheCPUs(t *testing.T) {
+	units, err := planUnits(createCluster("/mnt/a/east-1", "/mnt/100% b/east-2"), "A.example", createCores(2, 2))
+	if err != nil || len(units) != 2 {
+		t.Fatalf("units=%v err=%v, expected two units", units, err)
+	}
+	const expected = "[Unit]\nRequiresMountsFor=\"/mnt/100%% b/east-2\"\n\n" +
+		"[Service]\nReadWritePaths=\"/mnt/100%% b/east-2\"\nCPUAffinity=1,3\n"
+	if actual := units[1].formatDropIn(); !strings.HasSuffix(actual, expected) {
+		t.Errorf("the drop-in is:\n%s\nexpected:\n%s", actual, expected)
+	}
+	if _, err := planUnits(createCluster("/mnt/a\nUser=root"), "a.example", nil); err == nil {
+		t.Error("a data_directory with a newline is accepted")
+	}
+	if _, err := planUnits(createCluster("/mnt/a/east-1"), "c.example", nil); err == nil {
+		t.Error("an unknown host is accepted")
+	}
+}
+
+func TestUnmountedDiskIsRefused(t *testing.T) {
+	mounts := map[string]filesystem{
+		"/": {1, 100 << 30}, "/mnt/a": {2, 1 << 30}, "/mnt/b": {3, 2 << 30}, "/mnt/small": {4, 1 << 29},
+	}
+	inspect := func(path string) (filesystem, error) {
+		for mounts[path].deviceID == 0 {
+			path = filepath.Dir(path)
+		}
+		return mounts[path], nil
+	}
+	for directories, expectedError := range map[string]string{
+		"/mnt/a/1 /mnt/b/2 /mnt/b/3": "",
+		"/var/lib/1 /var/lib/2":      "",
+		"/mnt/a/1 /mnt/c/2":          "/mnt/c of node east-2 is on the same filesystem as /:",
+		"/mnt/b/x/1 /mnt/b/y/2":      "/mnt/b/y of node east-2 is on the same filesystem as /mnt/b/x:",
+		"/mnt/a/1 /mnt/a/2":          "has 1.0 GiB, and its nodes need 2.0 GiB",
+		"/mnt/small/1":               "has 512 MiB, and its nodes need 1.0 GiB",
+	} {
+		units, err := planUnits(createCluster(strings.Fields(directories)...), "a.example", nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = checkDisks(units, inspect)
+		if (err == nil) != (expectedError == "") || !strings.Contains(fmt.Sprint(err), expectedError) {
+			t.Errorf("%s: the error is %v, expected %q", directories, err, expectedError)
+		}
+	}
+}

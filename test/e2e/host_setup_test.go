@@ -1,0 +1,61 @@
+package e2e_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/epochvol/epochvol/test/guest"
+)
+
+func startStorageGuest(t *testing.T) *guestHost {
+	staticBinaryPath, err := buildStaticBinary()
+	requireSuccess(t, err)
+	files := map[string]guest.File{}
+	for guestPath, path := range map[string]string{
+		"/usr/bin/epochvol": staticBinaryPath,
+		"/usr/lib/systemd/system/epochvol-node@.service":       "../../packaging/systemd/epochvol-node@.service",
+		"/usr/lib/systemd/system/epochvol-controller@.service": "../../packaging/systemd/epochvol-controller@.service",
+		"/usr/lib/sysusers.d/epochvol.conf":                    "../../packaging/systemd/sysusers.conf",
+	} {
+		content, err := os.ReadFile(path)
+		requireSuccess(t, err)
+		files[guestPath] = guest.File{Content: content, Mode: 0o644}
+	}
+	h := &guestHost{guest.StartGuest(t, guest.Options{Kernel: guest.Linux61, MemoryMiB: 1536, Files: files}), t}
+	h.RunScript("chmod +x /usr/bin/epochvol")
+	return h
+}
+
+func TestSetupStartsNodeOnEachOfEightDisks(t *testing.T) {
+	acquireClusterSlot(t)
+	h := startStorageGuest(t)
+	h.RunScript(`for number in $(seq 8); do
+			truncate -s 2G /run/disk$number; mkfs.ext4 -q -O ^has_journal -N 1024 /run/disk$number
+			mkdir -p /mnt/disk$number
+		done
+		for number in $(seq 7); do mount /run/disk$number /mnt/disk$number; done
+		epochvol init --dir /etc/epochvol --capacity 1GiB --disks $(seq -s, -f /mnt/disk%g 8) \
+			--nodes east=127.0.1.1 --nodes west=127.0.1.2 --nodes north=127.0.1.3`)
+	const setupCommand = "epochvol setup 127.0.1.1 --bootstrap"
+	h.expectError(setupCommand, "/mnt/disk8 of node east-8 is on the same filesystem as /")
+	h.expectOutput("find /mnt /etc/systemd/system -name '*east-*'", "")
+
+	h.RunScript("mount /run/disk8 /mnt/disk8; " + setupCommand)
+	h.RunScript(`for number in $(seq 8); do
+			until [ -d /mnt/disk$number/east-$number/store ]; do sleep 0.2; done
+			systemctl is-enabled epochvol-node@east-$number
+		done
+		until [ -e /var/lib/epochvol/east-controller/observations ]; do sleep 0.2; done
+		grep -q -e --bootstrap /proc/$(systemctl show -P MainPID epochvol-controller@east-controller)/cmdline
+		[ ! -e /run/epochvol-east-controller.env ]`)
+	h.expectOutput("stat -c %U /etc/epochvol/certificates/authority", "root")
+
+	const listProcessesCommand = "systemctl show -P MainPID 'epochvol-node@*' 'epochvol-controller@*' | sort"
+	processIDs := h.RunScript(listProcessesCommand)
+	h.RunScript("epochvol setup 127.0.1.1")
+	h.expectOutput(listProcessesCommand, processIDs)
+
+	h.RunScript("systemctl stop epochvol-node@east-8; umount /mnt/disk8")
+	h.expectError("systemctl start epochvol-node@east-8", "failed")
+	h.expectOutput("ls /mnt/disk8", "")
+}
