@@ -29,18 +29,16 @@ func startStorageGuest(t *testing.T) *guestHost {
 func TestSetupStartsNodeOnEachOfEightDisks(t *testing.T) {
 	acquireClusterSlot(t)
 	h := startStorageGuest(t)
-	h.RunScript(`for number in $(seq 8); do
-			truncate -s 2G /run/disk$number; mkfs.ext4 -q -O ^has_journal -N 1024 /run/disk$number
-			mkdir -p /mnt/disk$number
-		done
-		for number in $(seq 7); do mount /run/disk$number /mnt/disk$number; done
+	h.RunScript(`ip address add 127.0.1.1/24 dev lo
+		mkdir -p $(seq -f /mnt/disk%g 8)
+		for number in $(seq 7); do mount -t tmpfs -o size=2G disk /mnt/disk$number; done
 		epochvol init --dir /etc/epochvol --capacity 1GiB --disks $(seq -s, -f /mnt/disk%g 8) \
 			--nodes east=127.0.1.1 --nodes west=127.0.1.2 --nodes north=127.0.1.3`)
 	const setupCommand = "epochvol setup 127.0.1.1 --bootstrap"
 	h.expectError(setupCommand, "/mnt/disk8 of node east-8 is on the same filesystem as /")
 	h.expectOutput("find /mnt /etc/systemd/system -name '*east-*'", "")
 
-	h.RunScript("mount /run/disk8 /mnt/disk8; " + setupCommand)
+	h.RunScript("mount -t tmpfs -o size=2G disk /mnt/disk8; " + setupCommand)
 	h.RunScript(`for number in $(seq 8); do
 			until [ -d /mnt/disk$number/east-$number/store ]; do sleep 0.2; done
 			systemctl is-enabled epochvol-node@east-$number
