@@ -43,6 +43,8 @@ type AttachOptions struct {
 	ResumedID uint64
 	// VolumeID, unless it is empty, refuses another volume of the same name with connect.CodeNotFound.
 	VolumeID string
+	// IsRestore is required for a volume that has a RestoreSource, and refuses any other.
+	IsRestore bool
 	// Host replaces the kernel's host name.
 	Host string
 	// ServiceName, unless it is empty, identifies the service of this host that will resume the
@@ -156,7 +158,7 @@ func createAttachRequest(volume *epochvolv1.Volume, options AttachOptions) (*epo
 	}
 	request := &epochvolv1.AttachmentChange{
 		Name: volume.GetName(), VolumeId: volume.GetId(),
-		Added: own, AttachmentVersion: volume.GetAttachmentVersion(),
+		Added: own, AttachmentVersion: volume.GetAttachmentVersion(), IsRestore: options.IsRestore,
 	}
 	keepHostName(volume, own, options.ResumedID)
 	replaced, err := listAbandoned(volume, own, options.ResumedID)

@@ -31,7 +31,9 @@ func newControllerCommand(logger *slog.Logger) *cobra.Command {
 		}
 		defer cluster.Close()
 		server := csi.NewServer(logger)
-		spec.RegisterControllerServer(server, csi.NewController(cluster, getClaimGroup))
+		controller := csi.NewController(cluster, getClaimGroup)
+		spec.RegisterControllerServer(server, controller)
+		go controller.DeleteAbandonedRestores(command.Context(), logger)
 		return serveSockets(command.Context(), server, *socketPath)
 	}
 	return command

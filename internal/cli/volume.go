@@ -70,6 +70,8 @@ func formatVolumeState(volume *epochvolv1.Volume) string {
 		return "moving"
 	case !volume.GetIsServing():
 		return "unavailable"
+	case volume.GetRestoreSource() != "":
+		return "restoring"
 	case volume.GetIsThrottled():
 		return "throttled"
 	}

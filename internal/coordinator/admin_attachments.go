@@ -249,6 +249,10 @@ func (c *Coordinator) changeAttachments(change *attachmentChange, volume *wire.V
 			volume.Name, volume.AttachmentVersion, request.AttachmentVersion)
 	case volume.IsDeleting():
 		return createError(connect.CodeFailedPrecondition, "volume %s is being deleted", volume.Name)
+	case volume.IsRestoring() && (!request.IsRestore || change.tenant != ""):
+		return createIncompleteRestoreError(volume)
+	case !volume.IsRestoring() && request.IsRestore:
+		return createError(connect.CodeFailedPrecondition, "volume %s has no incomplete restore", volume.Name)
 	case volume.IsHeld() || len(volume.Attachments) > 0 && !added.IsShared:
 		return createError(connect.CodeAlreadyExists, "volume %s is %s",
 			volume.Name, epochvolv1.DescribeAttachments(volume.Attachments))

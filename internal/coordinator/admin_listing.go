@@ -118,7 +118,7 @@ func (c *Coordinator) describeVolume(g *group, volume *wire.VolumeRecord, now ti
 	described.MirrorBackfill = addBackfill(nil, status.GetMirrorBackfill())
 	described.UsedBytes, described.CorruptBlockCount = g.getUsedBytes(volume), status.GetDamage().GetBlockCount()
 	described.Attachments = convertAttachments(volume.Attachments)
-	described.AttachmentVersion = new(volume.AttachmentVersion)
+	described.AttachmentVersion, described.RestoreSource = new(volume.AttachmentVersion), volume.RestoreSource
 	if volume.IsDeleting() {
 		described.IsServing, described.BlockedReason = false, describeFence(g, "deletion")
 	}

@@ -49,6 +49,9 @@ func (c *Coordinator) CreateSnapshot(task *eventloop.Task, request *epochvolv1.C
 		case len(g.record.Snapshots) >= maxSnapshotCount:
 			return nil, createError(connect.CodeResourceExhausted, "%s has reached the limit of %d snapshots", request.Target, maxSnapshotCount)
 		}
+		if err := checkTargetRestored(g.record, request.Target); err != nil {
+			return nil, err
+		}
 		next := proto.CloneOf(g.record)
 		next.LastSnapshotId++
 		snapshot := &wire.SnapshotRecord{
@@ -57,7 +60,9 @@ func (c *Coordinator) CreateSnapshot(task *eventloop.Task, request *epochvolv1.C
 			RequiresId:        true,
 		}
 		for _, volume := range next.Volumes {
-			snapshot.SizeBytesByVolume[volume.Id] = volume.SizeBytes
+			if !volume.IsRestoring() {
+				snapshot.SizeBytesByVolume[volume.Id] = volume.SizeBytes
+			}
 		}
 		next.Snapshots = append(next.Snapshots, snapshot)
 		return []quorum.Transaction{createGroupPut(next)}, nil
@@ -131,6 +136,9 @@ func (c *Coordinator) UpdateDrill(task *eventloop.Task, request *epochvolv1.Upda
 		return nil, createError(connect.CodeInvalidArgument, "a drill needs an ID other than 0, and a lifetime of at most %s between renewals", maxDrillLifetime)
 	}
 	record := g.record
+	if err := checkTargetRestored(record, request.Target); err != nil && lifetime > 0 {
+		return nil, err
+	}
 	standby, owner := c.findStore(record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember()), c.findStore(record.Owner)
 	if request.Node != "" {
 		standby = c.nodes[request.Node] // The drill stays on its node when the group gets another standby.
@@ -179,7 +187,9 @@ func (c *Coordinator) UpdateDrill(task *eventloop.Task, request *epochvolv1.Upda
 		Sequence: reply.Drill.GetSequence(), LastSurvivingWriteTime: wire.ConvertTime(reply.Drill.GetUnixNanoseconds()),
 	}
 	for _, volume := range record.Volumes {
-		response.Uris[volume.Name] = c.formatURI(standby.record.Name, volume.GetDrillExportName(request.DrillId))
+		if !volume.IsRestoring() {
+			response.Uris[volume.Name] = c.formatURI(standby.record.Name, volume.GetDrillExportName(request.DrillId))
+		}
 	}
 	for _, status := range ownerReply.GetStatus().GetGroups() {
 		if status.IsServing {

@@ -85,6 +85,11 @@ func (c *Coordinator) planUpdate(request *epochvolv1.UpdateVolumeRequest) (plan 
 		events = c.removeTenantAttachments(g.record, next, c.callers[request])
 	}
 	for _, volume := range volumes {
+		completionEvents, err := c.completeRestore(request, g, next, volume)
+		if err != nil {
+			return plan, err
+		}
+		events = append(events, completionEvents...)
 		if request.Mode == modeSync && !volume.IsSynchronous {
 			c.applySynchronousDefault(next)
 		}

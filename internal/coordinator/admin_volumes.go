@@ -89,7 +89,10 @@ func validateCreateRequest(request *epochvolv1.CreateVolumesRequest) error {
 	if err := validateSize(request.SizeBytes); err != nil {
 		return err
 	}
-	return validateVolumeNames(request.Names)
+	if err := validateRestore(request); err != nil {
+		return err
+	}
+	return validateVolumeNames(listCreatedNames(request))
 }
 
 // CreateVolumes implements AdminService.
@@ -111,8 +114,12 @@ func (c *Coordinator) CreateVolumes(task *eventloop.Task, request *epochvolv1.Cr
 // planCreations plans the volumes that no earlier attempt of request has created.
 func (c *Coordinator) planCreations(request *epochvolv1.CreateVolumesRequest) (plan provisioningPlan, err error) {
 	tag := ComputeRequestTag(request)
+	if request.Restore != nil && !c.hasFormatVersion(4) {
+		return plan, createError(connect.CodeFailedPrecondition,
+			"a restore needs format version 4: finish the upgrade that `epochvol status` describes")
+	}
 	var names []string
-	for _, name := range request.Names {
+	for _, name := range listCreatedNames(request) {
 		switch entry := c.names[quorum.TableVolumeNames.GetKey(name)].record; {
 		case entry.GetGroupId() == 0:
 			names = append(names, name)
@@ -188,6 +195,7 @@ func (c *Coordinator) planCreation(
 		generation := max(c.names[key].record.GetLastGeneration(), c.cluster.QuorumGeneration*generationsPerRebuild) + 1
 		volume := &wire.VolumeRecord{
 			Id: next.LastVolumeId, Name: name, SizeBytes: request.SizeBytes, Generation: generation, IsSynchronous: request.Mode == modeSync,
+			RestoreSource: request.Restore.GetSource(),
 		}
 		setOwnLimits(volume, request.MaxIops, request.MaxBandwidthBytes)
 		volume.ApplyDefaults(c.tenants[next.Tenant].record)
@@ -273,6 +281,9 @@ func (c *Coordinator) DeleteVolumes(task *eventloop.Task, request *epochvolv1.De
 			}
 			if c.isNameReused(name, request.Ids[name]) || volume.IsDeleting() {
 				continue
+			}
+			if request.RequiresIncompleteRestore && !volume.IsRestoring() {
+				return nil, createError(connect.CodeFailedPrecondition, "volume %s has no incomplete restore", name)
 			}
 			if err := checkDeletable(volume, request.Force); err != nil {
 				return nil, err

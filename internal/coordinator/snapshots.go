@@ -15,16 +15,20 @@ func isSnapshotReady(snapshot *wire.SnapshotRecord) bool {
 	return !isSnapshotPending(snapshot) && !snapshot.IsExposed && !snapshot.IsDeleting
 }
 
+// hasProvenRemoteCopy reports whether the remote followers hold all the data that status confirms.
+func hasProvenRemoteCopy(status *wire.GroupStatus) bool {
+	return status.GetProtection() == wire.Protection_PROTECTION_PROTECTED ||
+		status.GetProtection() == wire.Protection_PROTECTION_DEGRADED && !status.GetIsRemoteCopyUnproven()
+}
+
 // planSnapshots requires a status of the record's version. floor covers the markers that status confirms.
 func planSnapshots(edit *recordEdit, status *wire.GroupStatus, floor uint64) {
 	for _, pin := range status.ConfirmedSnapshots {
 		snapshot := edit.editRecord().FindSnapshotByID(pin.SnapshotId)
 		snapshot.Sequence, snapshot.IsExposed, edit.record.Floor = pin.Sequence, true, floor
 	}
-	hasRemoteCopy := status.Protection == wire.Protection_PROTECTION_PROTECTED ||
-		status.Protection == wire.Protection_PROTECTION_DEGRADED && !status.IsRemoteCopyUnproven
 	for index, snapshot := range edit.record.Snapshots {
-		if snapshot.IsExposed && hasRemoteCopy {
+		if snapshot.IsExposed && hasProvenRemoteCopy(status) {
 			edit.editRecord().Snapshots[index].IsExposed = false
 		}
 	}

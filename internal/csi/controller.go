@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/client"
@@ -68,17 +67,13 @@ func (c *Controller) CreateVolume(
 	if isNotFound(err) {
 		volume, err = c.createNewVolume(ctx, request, creation)
 	} else if err == nil {
-		err = checkExistingVolume(volume, creation, request.GetCapacityRange())
+		err = checkExistingVolume(volume, creation, request)
 	}
 	if err != nil {
 		return nil, err
 	}
 	if isRestoring(volume) {
-		source, err := c.getSourceSnapshot(ctx, request, volume.SizeBytes)
-		if err != nil {
-			return nil, err
-		}
-		if err := c.waitForRestore(ctx, GetHandle(volume), source, creation); err != nil {
+		if err := c.waitForRestore(ctx, volume); err != nil {
 			return nil, err
 		}
 	}
@@ -91,17 +86,22 @@ func (c *Controller) CreateVolume(
 func (c *Controller) createNewVolume(
 	ctx context.Context, request *spec.CreateVolumeRequest, creation *epochvolv1.CreateVolumesRequest,
 ) (*epochvolv1.Volume, error) {
+	name := creation.Names[0]
 	if request.VolumeContentSource != nil {
-		if _, err := c.getSourceSnapshot(ctx, request, creation.SizeBytes); err != nil {
+		source, err := c.getSourceSnapshot(ctx, getSourceHandle(request))
+		if err != nil {
 			return nil, err
 		}
-		creation = proto.CloneOf(creation)
-		creation.MaxIops = new(uint64(restoringMaxIOPS))
+		if source.SizeBytes > creation.SizeBytes {
+			return nil, status.Errorf(codes.OutOfRange, "snapshot %s has %d bytes, above the requested %d",
+				getSourceHandle(request), source.SizeBytes, creation.SizeBytes)
+		}
+		creation.Names, creation.Restore = nil, &epochvolv1.Restore{Name: name, Source: getSourceHandle(request)}
 	}
 	if _, err := c.cluster.CreateVolumes(ctx, creation); err != nil {
 		return nil, err
 	}
-	return c.cluster.GetVolume(ctx, creation.Names[0])
+	return c.cluster.GetVolume(ctx, name)
 }
 
 func (c *Controller) planCreation(
@@ -150,14 +150,15 @@ func (c *Controller) getGroupName(ctx context.Context, parameters map[string]str
 
 // checkExistingVolume returns an error with codes.AlreadyExists unless volume satisfies the request.
 func checkExistingVolume(
-	volume *epochvolv1.Volume, creation *epochvolv1.CreateVolumesRequest, capacity *spec.CapacityRange,
+	volume *epochvolv1.Volume, creation *epochvolv1.CreateVolumesRequest, request *spec.CreateVolumeRequest,
 ) error {
-	sizeBytes := int64(volume.GetSizeBytes())
+	sizeBytes, capacity := int64(volume.GetSizeBytes()), request.GetCapacityRange()
 	for _, setting := range []struct {
 		name        string
 		isSatisfied bool
 	}{
 		{"size", sizeBytes >= capacity.GetRequiredBytes() && sizeBytes <= cmp.Or(capacity.GetLimitBytes(), sizeBytes)},
+		{"source", !isRestoring(volume) || volume.RestoreSource == getSourceHandle(request)},
 		{"region", creation.Region == volume.HomeRegion},
 		{"tenant", creation.Tenant == volume.Tenant},
 		{"group", creation.Group == volume.Group},
@@ -165,7 +166,7 @@ func checkExistingVolume(
 		{"standbyRegion", creation.StandbyRegion == "" || creation.StandbyRegion == volume.ChosenStandbyRegion},
 		{"localCopies", creation.LocalCopies == 0 || creation.LocalCopies == volume.LocalCopies},
 		{"remoteCopies", creation.RemoteCopies == 0 || creation.RemoteCopies == volume.RemoteCopies},
-		{"maxIOPS", creation.MaxIops == nil || isRestoring(volume) || *creation.MaxIops == volume.MaxIops},
+		{"maxIOPS", creation.MaxIops == nil || *creation.MaxIops == volume.MaxIops},
 		{"maxBandwidth", creation.MaxBandwidthBytes == nil || *creation.MaxBandwidthBytes == volume.MaxBandwidthBytes},
 	} {
 		if !setting.isSatisfied {

@@ -18,6 +18,7 @@ import (
 var (
 	nonAlphanumericPattern = regexp.MustCompile(`[^A-Za-z0-9]+`)
 	sourceSuffixPattern    = regexp.MustCompile(`\.csi-[0-9a-f]{12}$`)
+	snapshotHandlePattern  = regexp.MustCompile(`^[^+]+\+[0-9a-f]{16}$`)
 )
 
 const (

@@ -3,7 +3,6 @@ package csi
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -61,8 +60,8 @@ func applyParameter(request *epochvolv1.CreateVolumesRequest, key, value string)
 		request.RemoteCopies, err = parseCopyCount(value)
 	case "maxIOPS":
 		limit, err := strconv.ParseUint(value, 10, 64)
-		if err != nil || limit >= restoringMaxIOPS {
-			return fmt.Errorf("expected fewer than %d requests per second, or 0 for no limit", restoringMaxIOPS)
+		if err != nil {
+			return errors.New("expected a number of requests per second, or 0 for no limit")
 		}
 		request.MaxIops = &limit
 	case "maxBandwidth":

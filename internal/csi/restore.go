@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"time"
 
+	"connectrpc.com/connect"
 	spec "github.com/container-storage-interface/spec/lib/go/csi"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
@@ -12,87 +15,129 @@ import (
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/client"
+	"github.com/epochvol/epochvol/internal/clock"
 )
 
+// A restore creates its volume with the snapshot's handle as restore_source. The cluster refuses every
+// other use of that volume until the copy is complete. If the snapshot is deleted first, the volume is
+// deleted too: Kubernetes has no PersistentVolume for it, and so would never delete it.
+
 const (
-	// restoringMaxIOPS is the max_iops of a volume from its creation until its copy is complete. It
-	// lifts the limit for the copy, and tells a restarted controller that the content is partial.
-	restoringMaxIOPS = 999_999_937
-	restoreHostName  = "epochvol-csi-restore"
+	restoreHostName = "epochvol-csi-restore"
+	// abandonedRestoreInterval is the time between searches for restores whose snapshot is deleted.
+	abandonedRestoreInterval = time.Minute
 
 	copyChunkBytes = 1 << 20
 	// maxCopyChunkCount bounds the chunks in memory, of all restores together.
 	maxCopyChunkCount = 32
 )
 
-func isRestoring(volume *epochvolv1.Volume) bool {
-	return volume.GetHasOwnMaxIops() && volume.GetMaxIops() == restoringMaxIOPS
+func isRestoring(volume *epochvolv1.Volume) bool { return volume.GetRestoreSource() != "" }
+
+func getSourceHandle(request *spec.CreateVolumeRequest) string {
+	return request.GetVolumeContentSource().GetSnapshot().GetSnapshotId()
 }
 
-// getSourceSnapshot returns the snapshot that request names, which must fit into sizeBytes.
-func (c *Controller) getSourceSnapshot(
-	ctx context.Context, request *spec.CreateVolumeRequest, sizeBytes uint64,
-) (*epochvolv1.Snapshot, error) {
-	handle := request.GetVolumeContentSource().GetSnapshot().GetSnapshotId()
+func (c *Controller) getSourceSnapshot(ctx context.Context, handle string) (*epochvolv1.Snapshot, error) {
 	snapshots, err := c.findSnapshots(ctx, handle)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case len(snapshots) == 0:
+	}
+	if len(snapshots) == 0 {
 		return nil, status.Errorf(codes.NotFound, "snapshot %q does not exist", handle)
-	case snapshots[0].SizeBytes > sizeBytes:
-		return nil, status.Errorf(codes.OutOfRange,
-			"snapshot %s has %d bytes, above the requested %d", handle, snapshots[0].SizeBytes, sizeBytes)
 	}
 	return snapshots[0], nil
 }
 
 // waitForRestore starts the copy unless it is running. The copy outlasts ctx, for the caller's next attempt.
-func (c *Controller) waitForRestore(
-	ctx context.Context, handle Handle, source *epochvolv1.Snapshot, creation *epochvolv1.CreateVolumesRequest,
-) error {
-	results := c.restores.DoChan(handle.String(), func() (any, error) {
-		return nil, c.restoreVolume(context.WithoutCancel(ctx), handle, source, creation)
+func (c *Controller) waitForRestore(ctx context.Context, volume *epochvolv1.Volume) error {
+	results := c.restores.DoChan(GetHandle(volume).String(), func() (any, error) {
+		ctx := context.WithoutCancel(ctx)
+		copyErr := c.restoreVolume(ctx, volume)
+		if copyErr == nil {
+			return nil, nil
+		}
+		isDeleted, err := c.deleteIfAbandoned(ctx, volume)
+		if isDeleted {
+			return nil, status.Errorf(codes.NotFound,
+				"snapshot %s was deleted during its restore, and so was volume %s", volume.RestoreSource, volume.Name)
+		}
+		// This code tells the caller that the volume may exist.
+		return nil, status.Errorf(codes.Unavailable, "restore volume %s: %v", volume.Name, errors.Join(copyErr, err))
 	})
 	select {
 	case result := <-results:
-		if result.Err != nil { // This code tells the caller that the volume exists.
-			return status.Errorf(codes.Unavailable, "restore volume %s: %v", handle.Name, result.Err)
-		}
-		return nil
+		return result.Err
 	case <-ctx.Done():
-		return status.Errorf(codes.Aborted, "volume %s is still being copied from its snapshot", handle.Name)
+		return status.Errorf(codes.Aborted, "volume %s is still being copied from its snapshot", volume.Name)
 	}
 }
 
-func (c *Controller) restoreVolume(
-	ctx context.Context, handle Handle, source *epochvolv1.Snapshot, creation *epochvolv1.CreateVolumesRequest,
-) (err error) {
-	// This fences an earlier controller's copy, and fails if a node has the volume.
-	if _, err := c.cluster.ReleaseHost(ctx, handle.Name, restoreHostName); err != nil {
-		return err
-	}
-	options := client.AttachOptions{Host: restoreHostName, VolumeID: handle.ID}
-	target, err := c.cluster.AttachDevice(ctx, handle.Name, options)
+func (c *Controller) restoreVolume(ctx context.Context, volume *epochvolv1.Volume) error {
+	source, err := c.getSourceSnapshot(ctx, volume.RestoreSource)
 	if err != nil {
 		return err
 	}
-	// Another controller may have finished before the attachment, and a pod may have written since.
-	volume, err := c.getVolume(ctx, handle.String())
-	if err != nil || !isRestoring(volume) {
-		return errors.Join(err, target.Close())
-	}
-	generation := target.GetGeneration()
-	if err := errors.Join(c.copySnapshot(ctx, source, target), target.Close()); err != nil {
+	// This fences an earlier controller's copy. The cluster refuses it once the restore is complete.
+	target, err := c.cluster.AttachDevice(ctx, volume.Name,
+		client.AttachOptions{Host: restoreHostName, VolumeID: volume.Id, IsRestore: true, IsTakeover: true})
+	if err != nil {
 		return err
 	}
-	if err := c.waitUntilReplicated(ctx, handle, generation); err != nil {
+	copyErr := c.copySnapshot(ctx, source, target)
+	request := &epochvolv1.UpdateVolumeRequest{
+		Name: formatTarget(volume.Name),
+		RestoreCompletion: &epochvolv1.RestoreCompletion{
+			VolumeId: volume.Id, Generation: target.GetGeneration(), LastSequence: target.GetNewestWrite().Sequence,
+		},
+	}
+	if err := errors.Join(copyErr, target.Close()); err != nil {
 		return err
 	}
-	_, err = c.cluster.UpdateVolume(ctx, &epochvolv1.UpdateVolumeRequest{
-		Name: formatTarget(handle.Name), MaxIops: creation.MaxIops, ResetMaxIops: creation.MaxIops == nil,
+	for {
+		_, err := c.cluster.UpdateVolume(ctx, request)
+		if connect.CodeOf(err) != connect.CodeUnavailable || !clock.SleepFor(ctx, retryInterval) {
+			return err
+		}
+	}
+}
+
+// deleteIfAbandoned deletes a volume whose restore is incomplete and whose snapshot no longer exists.
+func (c *Controller) deleteIfAbandoned(ctx context.Context, volume *epochvolv1.Volume) (isDeleted bool, _ error) {
+	if !snapshotHandlePattern.MatchString(volume.GetRestoreSource()) {
+		return false, nil // The volume is complete, or another program restores it.
+	}
+	if snapshots, err := c.findSnapshots(ctx, volume.RestoreSource); err != nil || len(snapshots) > 0 {
+		return false, err
+	}
+	_, err := c.cluster.DeleteVolumes(ctx, &epochvolv1.DeleteVolumesRequest{
+		Names: []string{volume.Name}, Ids: map[string]string{volume.Name: volume.Id},
+		Force: true, RequiresIncompleteRestore: true,
 	})
-	return err
+	switch {
+	case err == nil || isNotFound(err):
+		return true, nil
+	case connect.CodeOf(err) == connect.CodeFailedPrecondition:
+		return false, nil // The restore has been completed since the listing.
+	}
+	return false, fmt.Errorf("delete the partial volume %s: %w", volume.Name, err)
+}
+
+// DeleteAbandonedRestores runs until ctx ends. It finds the volumes for which Kubernetes no longer
+// calls CreateVolume, as after the deletion of their claim.
+func (c *Controller) DeleteAbandonedRestores(ctx context.Context, logger *slog.Logger) {
+	for isRunning := true; isRunning; isRunning = clock.SleepFor(ctx, abandonedRestoreInterval) {
+		listing, err := c.cluster.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{})
+		for _, volume := range listing.GetVolumes() {
+			isDeleted, deletionErr := c.deleteIfAbandoned(ctx, volume)
+			if err = errors.Join(err, deletionErr); isDeleted {
+				logger.Info("deleted a partial volume whose snapshot no longer exists", "volume", volume.Name)
+			}
+		}
+		if err != nil && ctx.Err() == nil {
+			logger.Warn("the search for abandoned restores failed", "error", err)
+		}
+	}
 }
 
 func (c *Controller) copySnapshot(ctx context.Context, source *epochvolv1.Snapshot, target *client.Device) error {
@@ -121,28 +166,4 @@ func (c *Controller) copySnapshot(ctx context.Context, source *epochvolv1.Snapsh
 		return nil
 	})
 	return errors.Join(copies.Wait(), err)
-}
-
-// waitUntilReplicated returns nil once another region holds every write of generation, as a
-// temporary snapshot proves in either mode.
-func (c *Controller) waitUntilReplicated(ctx context.Context, handle Handle, generation uint64) error {
-	target, name := formatTarget(handle.Name), getSnapshotName(restoreHostName, handle.Name)
-	deletion := &epochvolv1.DeleteSnapshotRequest{Target: target, Name: name}
-	if _, err := c.cluster.DeleteSnapshot(ctx, deletion); err != nil && !isNotFound(err) {
-		return err
-	}
-	if _, err := c.cluster.CreateSnapshot(ctx, &epochvolv1.CreateSnapshotRequest{Target: target, Name: name}); err != nil {
-		return err
-	}
-	if _, err := c.cluster.WaitUntilSnapshotReady(ctx, target, name, nil); err != nil {
-		return err
-	}
-	if _, err := c.cluster.DeleteSnapshot(ctx, deletion); err != nil {
-		return err
-	}
-	volume, err := c.getVolume(ctx, handle.String())
-	if err == nil && volume.Generation != generation {
-		return fmt.Errorf("the generation went from %d to %d during the copy", generation, volume.Generation)
-	}
-	return err
 }

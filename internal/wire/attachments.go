@@ -13,11 +13,14 @@ func (v *VolumeRecord) IsHeld() bool {
 	return len(v.GetAttachments()) > 0 && !v.Attachments[0].IsShared
 }
 
+// IsRestoring reports whether the volume's content is partial. v may be nil.
+func (v *VolumeRecord) IsRestoring() bool { return v.GetRestoreSource() != "" }
+
 // AdmitsClient reports whether a client may use the live volume. attachmentID is 0 for a client
 // without an attachment. A removed attachment stays refused, even if the volume has no other.
 func (v *VolumeRecord) AdmitsClient(attachmentID uint64) bool {
 	if attachmentID == 0 {
-		return !v.IsHeld()
+		return !v.IsHeld() && !v.IsRestoring()
 	}
 	return v.HasAttachment(attachmentID)
 }

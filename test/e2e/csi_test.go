@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/csi"
 	"github.com/epochvol/epochvol/test/guest"
 	"github.com/epochvol/epochvol/test/prerequisites"
@@ -67,10 +68,7 @@ func TestCSIKeepsAndRestoresSnapshot(t *testing.T) {
 			Parameters: map[string]string{
 				"region": "east", "maxIOPS": "500", "csi.storage.k8s.io/pvc/name": name, "csi.storage.k8s.io/pvc/namespace": "shop",
 			},
-			VolumeCapabilities: []*spec.VolumeCapability{{
-				AccessType: &spec.VolumeCapability_Block{Block: &spec.VolumeCapability_BlockVolume{}},
-				AccessMode: &spec.VolumeCapability_AccessMode{Mode: spec.VolumeCapability_AccessMode_SINGLE_NODE_WRITER},
-			}},
+			VolumeCapabilities: []*spec.VolumeCapability{createBlockCapability()},
 		})
 		requireSuccess(t, err)
 		return response.Volume.VolumeId
@@ -103,7 +101,11 @@ func TestCSIKeepsAndRestoresSnapshot(t *testing.T) {
 	source = &spec.VolumeContentSource{Type: &spec.VolumeContentSource_Snapshot{
 		Snapshot: &spec.VolumeContentSource_SnapshotSource{SnapshotId: created.Snapshot.SnapshotId},
 	}}
-	c.createVolume("interrupted", "1GiB", "east", "--group", "shop.orders", "--max-iops", "999999937")
+	_, err = c.openClient().CreateVolumes(ctx, &epochvolv1.CreateVolumesRequest{
+		Restore:   &epochvolv1.Restore{Name: "interrupted", Source: created.Snapshot.SnapshotId},
+		SizeBytes: 1 << 30, Region: "east", Group: "shop.orders", MaxIops: new(uint64(500)),
+	})
+	requireSuccess(t, err)
 	for _, name := range []string{"restored", "interrupted"} {
 		createVolume(name)
 		runQemuIO(name, "read -P 7 4k 2500k")

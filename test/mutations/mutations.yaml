@@ -3809,3 +3809,27 @@
     - file: internal/csi/filesystem.go
       old: "if err != nil || !isBlank && !hasMarker {"
       new: "if err != nil || false && !isBlank && !hasMarker {"
+- name: partial-volume-admits-clients
+  rule: Only the copying client can use a volume whose restore is incomplete
+  package: ./test/e2e
+  test: TestPartialVolumeIsUnusable
+  edits:
+    - file: internal/wire/attachments.go
+      old: "return !v.IsHeld() && !v.IsRestoring()"
+      new: "return !v.IsHeld()"
+- name: restore-completes-before-replication
+  rule: A restore is complete only once another region holds the copy
+  package: ./test/e2e
+  test: TestPartialVolumeIsUnusable
+  edits:
+    - file: internal/coordinator/admin_restores.go
+      old: "case status.GetConfirmed() < completion.LastSequence || "
+      new: "case "
+- name: csi-keeps-abandoned-restore
+  rule: A partial volume is deleted once its snapshot is
+  package: ./test/e2e
+  test: TestCSIDeletesRestoreOfDeletedSnapshot
+  edits:
+    - file: internal/csi/restore.go
+      old: "err != nil || len(snapshots) > 0 {"
+      new: "err != nil || len(snapshots) >= 0 {"

@@ -112,8 +112,11 @@ type Volume struct {
 	CorruptBlockCount uint64 `protobuf:"varint,90,opt,name=corrupt_block_count,json=corruptBlockCount,proto3" json:"corrupt_block_count,omitempty"`
 	// The volume's resizes and its group's snapshots, deleted ones included. Each takes one sequence.
 	SnapshotAndResizeCount uint64 `protobuf:"varint,261,opt,name=snapshot_and_resize_count,json=snapshotAndResizeCount,proto3" json:"snapshot_and_resize_count,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Restore.source, until the restore is complete. Until then the content is partial: only an
+	// attachment with is_restore can use the volume, and snapshots and drills omit it.
+	RestoreSource string `protobuf:"bytes,390,opt,name=restore_source,json=restoreSource,proto3" json:"restore_source,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -482,6 +485,13 @@ func (x *Volume) GetSnapshotAndResizeCount() uint64 {
 	return 0
 }
 
+func (x *Volume) GetRestoreSource() string {
+	if x != nil {
+		return x.RestoreSource
+	}
+	return ""
+}
+
 // One process's use of a volume.
 type Attachment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -500,7 +510,9 @@ type Attachment struct {
 	NamespaceId uint64 `protobuf:"fixed64,8,opt,name=namespace_id,json=namespaceId,proto3" json:"namespace_id,omitempty"`
 	// A digest that identifies the service which will resume the attachment if its process ends, or 0.
 	// Until the machine reboots, its other processes need a takeover.
-	ServiceId     uint64 `protobuf:"fixed64,9,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
+	ServiceId uint64 `protobuf:"fixed64,9,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
+	// The region in which the host runs, or empty if that is unknown.
+	Region        string `protobuf:"bytes,390,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -598,6 +610,13 @@ func (x *Attachment) GetServiceId() uint64 {
 	return 0
 }
 
+func (x *Attachment) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
 type AttachmentChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -611,8 +630,10 @@ type AttachmentChange struct {
 	AttachmentVersion uint64 `protobuf:"varint,5,opt,name=attachment_version,json=attachmentVersion,proto3" json:"attachment_version,omitempty"`
 	// Without added: no addition with this attachment_version takes effect afterwards.
 	CancelsAddition bool `protobuf:"varint,6,opt,name=cancels_addition,json=cancelsAddition,proto3" json:"cancels_addition,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With added: must be true if Volume.restore_source is set, and false otherwise.
+	IsRestore     bool `protobuf:"varint,390,opt,name=is_restore,json=isRestore,proto3" json:"is_restore,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AttachmentChange) Reset() {
@@ -683,6 +704,13 @@ func (x *AttachmentChange) GetAttachmentVersion() uint64 {
 func (x *AttachmentChange) GetCancelsAddition() bool {
 	if x != nil {
 		return x.CancelsAddition
+	}
+	return false
+}
+
+func (x *AttachmentChange) GetIsRestore() bool {
+	if x != nil {
+		return x.IsRestore
 	}
 	return false
 }
@@ -991,8 +1019,10 @@ type CreateVolumesRequest struct {
 	// Absent: the tenant's default. 0: no limit.
 	MaxIops           *uint64 `protobuf:"varint,10,opt,name=max_iops,json=maxIops,proto3,oneof" json:"max_iops,omitempty"`
 	MaxBandwidthBytes *uint64 `protobuf:"varint,11,opt,name=max_bandwidth_bytes,json=maxBandwidthBytes,proto3,oneof" json:"max_bandwidth_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Instead of names. A controller that does not know this field refuses the request.
+	Restore       *Restore `protobuf:"bytes,390,opt,name=restore,proto3" json:"restore,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateVolumesRequest) Reset() {
@@ -1109,6 +1139,67 @@ func (x *CreateVolumesRequest) GetMaxBandwidthBytes() uint64 {
 	return 0
 }
 
+func (x *CreateVolumesRequest) GetRestore() *Restore {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+// A volume that the caller fills from elsewhere. It ends with UpdateVolumeRequest.restore_completion.
+type Restore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// What the caller copies, in its own notation: 1 to 128 printable ASCII characters without spaces.
+	Source        string `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restore) Reset() {
+	*x = Restore{}
+	mi := &file_epochvol_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restore) ProtoMessage() {}
+
+func (x *Restore) ProtoReflect() protoreflect.Message {
+	mi := &file_epochvol_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restore.ProtoReflect.Descriptor instead.
+func (*Restore) Descriptor() ([]byte, []int) {
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Restore) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Restore) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
 type CreateVolumesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Warnings      []string               `protobuf:"bytes,1,rep,name=warnings,proto3" json:"warnings,omitempty"`
@@ -1118,7 +1209,7 @@ type CreateVolumesResponse struct {
 
 func (x *CreateVolumesResponse) Reset() {
 	*x = CreateVolumesResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[9]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1221,7 @@ func (x *CreateVolumesResponse) String() string {
 func (*CreateVolumesResponse) ProtoMessage() {}
 
 func (x *CreateVolumesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[9]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1234,7 @@ func (x *CreateVolumesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateVolumesResponse.ProtoReflect.Descriptor instead.
 func (*CreateVolumesResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreateVolumesResponse) GetWarnings() []string {
@@ -1165,7 +1256,7 @@ type ListVolumesRequest struct {
 
 func (x *ListVolumesRequest) Reset() {
 	*x = ListVolumesRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[10]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1268,7 @@ func (x *ListVolumesRequest) String() string {
 func (*ListVolumesRequest) ProtoMessage() {}
 
 func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[10]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1281,7 @@ func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesRequest.ProtoReflect.Descriptor instead.
 func (*ListVolumesRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListVolumesRequest) GetNames() []string {
@@ -1218,7 +1309,7 @@ type ListVolumesResponse struct {
 
 func (x *ListVolumesResponse) Reset() {
 	*x = ListVolumesResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[11]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1321,7 @@ func (x *ListVolumesResponse) String() string {
 func (*ListVolumesResponse) ProtoMessage() {}
 
 func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[11]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1334,7 @@ func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesResponse.ProtoReflect.Descriptor instead.
 func (*ListVolumesResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListVolumesResponse) GetVolumes() []*Volume {
@@ -1269,14 +1360,16 @@ type DeleteVolumesRequest struct {
 	// copy of this request cannot delete a later volume of the same name.
 	Ids map[string]string `protobuf:"bytes,3,rep,name=ids,proto3" json:"ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Delete attached volumes too.
-	Force         bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Force bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
+	// A volume without restore_source is the error `failed_precondition`.
+	RequiresIncompleteRestore bool `protobuf:"varint,390,opt,name=requires_incomplete_restore,json=requiresIncompleteRestore,proto3" json:"requires_incomplete_restore,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *DeleteVolumesRequest) Reset() {
 	*x = DeleteVolumesRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[12]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1381,7 @@ func (x *DeleteVolumesRequest) String() string {
 func (*DeleteVolumesRequest) ProtoMessage() {}
 
 func (x *DeleteVolumesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[12]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1394,7 @@ func (x *DeleteVolumesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVolumesRequest.ProtoReflect.Descriptor instead.
 func (*DeleteVolumesRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeleteVolumesRequest) GetRequestId() uint64 {
@@ -1332,6 +1425,13 @@ func (x *DeleteVolumesRequest) GetForce() bool {
 	return false
 }
 
+func (x *DeleteVolumesRequest) GetRequiresIncompleteRestore() bool {
+	if x != nil {
+		return x.RequiresIncompleteRestore
+	}
+	return false
+}
+
 type DeleteVolumesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The names that were skipped, because they now have another ID.
@@ -1342,7 +1442,7 @@ type DeleteVolumesResponse struct {
 
 func (x *DeleteVolumesResponse) Reset() {
 	*x = DeleteVolumesResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[13]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1454,7 @@ func (x *DeleteVolumesResponse) String() string {
 func (*DeleteVolumesResponse) ProtoMessage() {}
 
 func (x *DeleteVolumesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[13]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1467,7 @@ func (x *DeleteVolumesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVolumesResponse.ProtoReflect.Descriptor instead.
 func (*DeleteVolumesResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeleteVolumesResponse) GetSkippedNames() []string {
@@ -1389,7 +1489,7 @@ type ResizeVolumeRequest struct {
 
 func (x *ResizeVolumeRequest) Reset() {
 	*x = ResizeVolumeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[14]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1501,7 @@ func (x *ResizeVolumeRequest) String() string {
 func (*ResizeVolumeRequest) ProtoMessage() {}
 
 func (x *ResizeVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[14]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1514,7 @@ func (x *ResizeVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeVolumeRequest.ProtoReflect.Descriptor instead.
 func (*ResizeVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ResizeVolumeRequest) GetName() string {
@@ -1447,7 +1547,7 @@ type ResizeVolumeResponse struct {
 
 func (x *ResizeVolumeResponse) Reset() {
 	*x = ResizeVolumeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[15]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1559,7 @@ func (x *ResizeVolumeResponse) String() string {
 func (*ResizeVolumeResponse) ProtoMessage() {}
 
 func (x *ResizeVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[15]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1572,7 @@ func (x *ResizeVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeVolumeResponse.ProtoReflect.Descriptor instead.
 func (*ResizeVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ResizeVolumeResponse) GetWarnings() []string {
@@ -1491,7 +1591,7 @@ type VerifyVolumeRequest struct {
 
 func (x *VerifyVolumeRequest) Reset() {
 	*x = VerifyVolumeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[16]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1603,7 @@ func (x *VerifyVolumeRequest) String() string {
 func (*VerifyVolumeRequest) ProtoMessage() {}
 
 func (x *VerifyVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[16]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1616,7 @@ func (x *VerifyVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyVolumeRequest.ProtoReflect.Descriptor instead.
 func (*VerifyVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *VerifyVolumeRequest) GetName() string {
@@ -1548,7 +1648,7 @@ type VerifyVolumeResponse struct {
 
 func (x *VerifyVolumeResponse) Reset() {
 	*x = VerifyVolumeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[17]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1660,7 @@ func (x *VerifyVolumeResponse) String() string {
 func (*VerifyVolumeResponse) ProtoMessage() {}
 
 func (x *VerifyVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[17]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1673,7 @@ func (x *VerifyVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyVolumeResponse.ProtoReflect.Descriptor instead.
 func (*VerifyVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *VerifyVolumeResponse) GetIsIdentical() bool {
@@ -1665,7 +1765,7 @@ type CopyDifference struct {
 
 func (x *CopyDifference) Reset() {
 	*x = CopyDifference{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[18]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1777,7 @@ func (x *CopyDifference) String() string {
 func (*CopyDifference) ProtoMessage() {}
 
 func (x *CopyDifference) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[18]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1790,7 @@ func (x *CopyDifference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyDifference.ProtoReflect.Descriptor instead.
 func (*CopyDifference) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CopyDifference) GetNode() string {
@@ -1728,7 +1828,7 @@ type MoveVolumesRequest struct {
 
 func (x *MoveVolumesRequest) Reset() {
 	*x = MoveVolumesRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[19]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1840,7 @@ func (x *MoveVolumesRequest) String() string {
 func (*MoveVolumesRequest) ProtoMessage() {}
 
 func (x *MoveVolumesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[19]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1853,7 @@ func (x *MoveVolumesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveVolumesRequest.ProtoReflect.Descriptor instead.
 func (*MoveVolumesRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MoveVolumesRequest) GetRequestId() uint64 {
@@ -1808,7 +1908,7 @@ type TenantFailback struct {
 
 func (x *TenantFailback) Reset() {
 	*x = TenantFailback{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[20]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1920,7 @@ func (x *TenantFailback) String() string {
 func (*TenantFailback) ProtoMessage() {}
 
 func (x *TenantFailback) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[20]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1933,7 @@ func (x *TenantFailback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantFailback.ProtoReflect.Descriptor instead.
 func (*TenantFailback) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TenantFailback) GetRegion() string {
@@ -1859,7 +1959,7 @@ type MoveVolumesResponse struct {
 
 func (x *MoveVolumesResponse) Reset() {
 	*x = MoveVolumesResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[21]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +1971,7 @@ func (x *MoveVolumesResponse) String() string {
 func (*MoveVolumesResponse) ProtoMessage() {}
 
 func (x *MoveVolumesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[21]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +1984,7 @@ func (x *MoveVolumesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveVolumesResponse.ProtoReflect.Descriptor instead.
 func (*MoveVolumesResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MoveVolumesResponse) GetNames() []string {
@@ -1915,7 +2015,7 @@ type PromoteVolumeRequest struct {
 
 func (x *PromoteVolumeRequest) Reset() {
 	*x = PromoteVolumeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[22]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2027,7 @@ func (x *PromoteVolumeRequest) String() string {
 func (*PromoteVolumeRequest) ProtoMessage() {}
 
 func (x *PromoteVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[22]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2040,7 @@ func (x *PromoteVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteVolumeRequest.ProtoReflect.Descriptor instead.
 func (*PromoteVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PromoteVolumeRequest) GetName() string {
@@ -2005,7 +2105,7 @@ type PromoteVolumeResponse struct {
 
 func (x *PromoteVolumeResponse) Reset() {
 	*x = PromoteVolumeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[23]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2117,7 @@ func (x *PromoteVolumeResponse) String() string {
 func (*PromoteVolumeResponse) ProtoMessage() {}
 
 func (x *PromoteVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[23]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2130,7 @@ func (x *PromoteVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteVolumeResponse.ProtoReflect.Descriptor instead.
 func (*PromoteVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PromoteVolumeResponse) GetFailover() *Failover {
@@ -2069,7 +2169,7 @@ type PromotionOutcome struct {
 
 func (x *PromotionOutcome) Reset() {
 	*x = PromotionOutcome{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[24]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2181,7 @@ func (x *PromotionOutcome) String() string {
 func (*PromotionOutcome) ProtoMessage() {}
 
 func (x *PromotionOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[24]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2194,7 @@ func (x *PromotionOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromotionOutcome.ProtoReflect.Descriptor instead.
 func (*PromotionOutcome) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PromotionOutcome) GetLastSurvivingSequence() uint64 {
@@ -2180,7 +2280,7 @@ type Failover struct {
 
 func (x *Failover) Reset() {
 	*x = Failover{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[25]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2292,7 @@ func (x *Failover) String() string {
 func (*Failover) ProtoMessage() {}
 
 func (x *Failover) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[25]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2305,7 @@ func (x *Failover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failover.ProtoReflect.Descriptor instead.
 func (*Failover) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Failover) GetVolume() string {
@@ -2421,7 +2521,7 @@ type ListFailoversRequest struct {
 
 func (x *ListFailoversRequest) Reset() {
 	*x = ListFailoversRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[26]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2533,7 @@ func (x *ListFailoversRequest) String() string {
 func (*ListFailoversRequest) ProtoMessage() {}
 
 func (x *ListFailoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[26]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2546,7 @@ func (x *ListFailoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFailoversRequest.ProtoReflect.Descriptor instead.
 func (*ListFailoversRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListFailoversRequest) GetName() string {
@@ -2465,7 +2565,7 @@ type ListFailoversResponse struct {
 
 func (x *ListFailoversResponse) Reset() {
 	*x = ListFailoversResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[27]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2577,7 @@ func (x *ListFailoversResponse) String() string {
 func (*ListFailoversResponse) ProtoMessage() {}
 
 func (x *ListFailoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[27]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2590,7 @@ func (x *ListFailoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFailoversResponse.ProtoReflect.Descriptor instead.
 func (*ListFailoversResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListFailoversResponse) GetFailovers() []*Failover {
@@ -2526,7 +2626,7 @@ type LostWrite struct {
 
 func (x *LostWrite) Reset() {
 	*x = LostWrite{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[28]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2638,7 @@ func (x *LostWrite) String() string {
 func (*LostWrite) ProtoMessage() {}
 
 func (x *LostWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[28]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2651,7 @@ func (x *LostWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostWrite.ProtoReflect.Descriptor instead.
 func (*LostWrite) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LostWrite) GetSequence() uint64 {
@@ -2647,7 +2747,7 @@ type ListLostWritesRequest struct {
 
 func (x *ListLostWritesRequest) Reset() {
 	*x = ListLostWritesRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[29]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2659,7 +2759,7 @@ func (x *ListLostWritesRequest) String() string {
 func (*ListLostWritesRequest) ProtoMessage() {}
 
 func (x *ListLostWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[29]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2672,7 +2772,7 @@ func (x *ListLostWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostWritesRequest.ProtoReflect.Descriptor instead.
 func (*ListLostWritesRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListLostWritesRequest) GetName() string {
@@ -2721,7 +2821,7 @@ type ListLostWritesResponse struct {
 
 func (x *ListLostWritesResponse) Reset() {
 	*x = ListLostWritesResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[30]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2833,7 @@ func (x *ListLostWritesResponse) String() string {
 func (*ListLostWritesResponse) ProtoMessage() {}
 
 func (x *ListLostWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[30]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2846,7 @@ func (x *ListLostWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostWritesResponse.ProtoReflect.Descriptor instead.
 func (*ListLostWritesResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListLostWritesResponse) GetLostWrites() []*LostWrite {
@@ -2782,7 +2882,7 @@ type AddLostWritesRequest struct {
 
 func (x *AddLostWritesRequest) Reset() {
 	*x = AddLostWritesRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[31]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2794,7 +2894,7 @@ func (x *AddLostWritesRequest) String() string {
 func (*AddLostWritesRequest) ProtoMessage() {}
 
 func (x *AddLostWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[31]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2807,7 +2907,7 @@ func (x *AddLostWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLostWritesRequest.ProtoReflect.Descriptor instead.
 func (*AddLostWritesRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AddLostWritesRequest) GetName() string {
@@ -2869,7 +2969,7 @@ type AddLostWritesResponse struct {
 
 func (x *AddLostWritesResponse) Reset() {
 	*x = AddLostWritesResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[32]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2881,7 +2981,7 @@ func (x *AddLostWritesResponse) String() string {
 func (*AddLostWritesResponse) ProtoMessage() {}
 
 func (x *AddLostWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[32]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2894,7 +2994,7 @@ func (x *AddLostWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLostWritesResponse.ProtoReflect.Descriptor instead.
 func (*AddLostWritesResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AddLostWritesResponse) GetIsStored() bool {
@@ -2924,7 +3024,7 @@ type Region struct {
 
 func (x *Region) Reset() {
 	*x = Region{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[33]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3036,7 @@ func (x *Region) String() string {
 func (*Region) ProtoMessage() {}
 
 func (x *Region) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[33]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3049,7 @@ func (x *Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Region.ProtoReflect.Descriptor instead.
 func (*Region) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Region) GetName() string {
@@ -3033,7 +3133,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[34]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3045,7 +3145,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[34]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3058,7 +3158,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Node) GetName() string {
@@ -3193,7 +3293,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[35]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3205,7 +3305,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[35]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3218,7 +3318,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Link) GetFromRegion() string {
@@ -3257,7 +3357,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[36]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3269,7 +3369,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[36]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3282,7 +3382,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 type GetStatusResponse struct {
@@ -3326,7 +3426,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[37]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3338,7 +3438,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[37]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3351,7 +3451,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetStatusResponse) GetActiveController() string {
@@ -3515,7 +3615,7 @@ type Controller struct {
 
 func (x *Controller) Reset() {
 	*x = Controller{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[38]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3527,7 +3627,7 @@ func (x *Controller) String() string {
 func (*Controller) ProtoMessage() {}
 
 func (x *Controller) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[38]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3540,7 +3640,7 @@ func (x *Controller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Controller.ProtoReflect.Descriptor instead.
 func (*Controller) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Controller) GetName() string {
@@ -3585,7 +3685,7 @@ type LagBreach struct {
 
 func (x *LagBreach) Reset() {
 	*x = LagBreach{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[39]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3597,7 +3697,7 @@ func (x *LagBreach) String() string {
 func (*LagBreach) ProtoMessage() {}
 
 func (x *LagBreach) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[39]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3610,7 +3710,7 @@ func (x *LagBreach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagBreach.ProtoReflect.Descriptor instead.
 func (*LagBreach) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LagBreach) GetTime() *timestamppb.Timestamp {
@@ -3648,7 +3748,7 @@ type VolumeActivity struct {
 
 func (x *VolumeActivity) Reset() {
 	*x = VolumeActivity{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[40]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3660,7 +3760,7 @@ func (x *VolumeActivity) String() string {
 func (*VolumeActivity) ProtoMessage() {}
 
 func (x *VolumeActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[40]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3673,7 +3773,7 @@ func (x *VolumeActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeActivity.ProtoReflect.Descriptor instead.
 func (*VolumeActivity) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *VolumeActivity) GetName() string {
@@ -3733,7 +3833,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[41]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3745,7 +3845,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[41]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3758,7 +3858,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Snapshot) GetName() string {
@@ -3845,7 +3945,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[42]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3857,7 +3957,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[42]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3870,7 +3970,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CreateSnapshotRequest) GetRequestId() uint64 {
@@ -3904,7 +4004,7 @@ type CreateSnapshotResponse struct {
 
 func (x *CreateSnapshotResponse) Reset() {
 	*x = CreateSnapshotResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[43]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3916,7 +4016,7 @@ func (x *CreateSnapshotResponse) String() string {
 func (*CreateSnapshotResponse) ProtoMessage() {}
 
 func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[43]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3929,7 +4029,7 @@ func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CreateSnapshotResponse) GetId() uint64 {
@@ -3949,7 +4049,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[44]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3961,7 +4061,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[44]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3974,7 +4074,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListSnapshotsRequest) GetTarget() string {
@@ -3993,7 +4093,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[45]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4005,7 +4105,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[45]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4018,7 +4118,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -4043,7 +4143,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[46]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4055,7 +4155,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[46]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4068,7 +4168,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DeleteSnapshotRequest) GetTarget() string {
@@ -4107,7 +4207,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[47]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4119,7 +4219,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[47]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4132,7 +4232,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 type UpdateDrillRequest struct {
@@ -4153,7 +4253,7 @@ type UpdateDrillRequest struct {
 
 func (x *UpdateDrillRequest) Reset() {
 	*x = UpdateDrillRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[48]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4165,7 +4265,7 @@ func (x *UpdateDrillRequest) String() string {
 func (*UpdateDrillRequest) ProtoMessage() {}
 
 func (x *UpdateDrillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[48]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4178,7 +4278,7 @@ func (x *UpdateDrillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateDrillRequest.ProtoReflect.Descriptor instead.
 func (*UpdateDrillRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *UpdateDrillRequest) GetTarget() string {
@@ -4235,7 +4335,7 @@ type UpdateDrillResponse struct {
 
 func (x *UpdateDrillResponse) Reset() {
 	*x = UpdateDrillResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[49]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4247,7 +4347,7 @@ func (x *UpdateDrillResponse) String() string {
 func (*UpdateDrillResponse) ProtoMessage() {}
 
 func (x *UpdateDrillResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[49]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4260,7 +4360,7 @@ func (x *UpdateDrillResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateDrillResponse.ProtoReflect.Descriptor instead.
 func (*UpdateDrillResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *UpdateDrillResponse) GetUris() map[string]string {
@@ -4336,7 +4436,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[50]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4348,7 +4448,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[50]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4361,7 +4461,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AddNodeRequest) GetName() string {
@@ -4421,7 +4521,7 @@ type AddNodeResponse struct {
 
 func (x *AddNodeResponse) Reset() {
 	*x = AddNodeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[51]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4433,7 +4533,7 @@ func (x *AddNodeResponse) String() string {
 func (*AddNodeResponse) ProtoMessage() {}
 
 func (x *AddNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[51]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4446,7 +4546,7 @@ func (x *AddNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeResponse.ProtoReflect.Descriptor instead.
 func (*AddNodeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 type DrainNodeRequest struct {
@@ -4465,7 +4565,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[52]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4477,7 +4577,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[52]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4490,7 +4590,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -4536,7 +4636,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[53]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4548,7 +4648,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[53]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4561,7 +4661,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 type RemoveNodeRequest struct {
@@ -4577,7 +4677,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[54]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4589,7 +4689,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[54]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4602,7 +4702,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -4634,7 +4734,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[55]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4646,7 +4746,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[55]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4659,7 +4759,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 type RebuildQuorumRequest struct {
@@ -4674,7 +4774,7 @@ type RebuildQuorumRequest struct {
 
 func (x *RebuildQuorumRequest) Reset() {
 	*x = RebuildQuorumRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[56]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4686,7 +4786,7 @@ func (x *RebuildQuorumRequest) String() string {
 func (*RebuildQuorumRequest) ProtoMessage() {}
 
 func (x *RebuildQuorumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[56]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4699,7 +4799,7 @@ func (x *RebuildQuorumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildQuorumRequest.ProtoReflect.Descriptor instead.
 func (*RebuildQuorumRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RebuildQuorumRequest) GetRequestId() uint64 {
@@ -4727,7 +4827,7 @@ type RebuildQuorumResponse struct {
 
 func (x *RebuildQuorumResponse) Reset() {
 	*x = RebuildQuorumResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[57]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4739,7 +4839,7 @@ func (x *RebuildQuorumResponse) String() string {
 func (*RebuildQuorumResponse) ProtoMessage() {}
 
 func (x *RebuildQuorumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[57]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4752,7 +4852,7 @@ func (x *RebuildQuorumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildQuorumResponse.ProtoReflect.Descriptor instead.
 func (*RebuildQuorumResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RebuildQuorumResponse) GetVolumeCount() uint32 {
@@ -4794,13 +4894,16 @@ type UpdateVolumeRequest struct {
 	ResetMaxBandwidth bool `protobuf:"varint,11,opt,name=reset_max_bandwidth,json=resetMaxBandwidth,proto3" json:"reset_max_bandwidth,omitempty"`
 	// The new Volume.chosen_standby_region, which the volumes of a group share.
 	StandbyRegion string `protobuf:"bytes,26,opt,name=standby_region,json=standbyRegion,proto3" json:"standby_region,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Clears Volume.restore_source and removes the volume's attachments. The result is `unavailable`
+	// until another region holds the copy. It changes nothing if the restore is complete.
+	RestoreCompletion *RestoreCompletion `protobuf:"bytes,390,opt,name=restore_completion,json=restoreCompletion,proto3" json:"restore_completion,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *UpdateVolumeRequest) Reset() {
 	*x = UpdateVolumeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[58]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4812,7 +4915,7 @@ func (x *UpdateVolumeRequest) String() string {
 func (*UpdateVolumeRequest) ProtoMessage() {}
 
 func (x *UpdateVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[58]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4825,7 +4928,7 @@ func (x *UpdateVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateVolumeRequest.ProtoReflect.Descriptor instead.
 func (*UpdateVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *UpdateVolumeRequest) GetRequestId() uint64 {
@@ -4919,6 +5022,76 @@ func (x *UpdateVolumeRequest) GetStandbyRegion() string {
 	return ""
 }
 
+func (x *UpdateVolumeRequest) GetRestoreCompletion() *RestoreCompletion {
+	if x != nil {
+		return x.RestoreCompletion
+	}
+	return nil
+}
+
+type RestoreCompletion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Volume.id. With any other, the result is `not_found`.
+	VolumeId string `protobuf:"bytes,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	// The generation in which the whole copy was written. With any other, the result is `failed_precondition`.
+	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The sequence of the copy's last write, or 0 if it has none.
+	LastSequence  uint64 `protobuf:"varint,3,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreCompletion) Reset() {
+	*x = RestoreCompletion{}
+	mi := &file_epochvol_v1_admin_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreCompletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreCompletion) ProtoMessage() {}
+
+func (x *RestoreCompletion) ProtoReflect() protoreflect.Message {
+	mi := &file_epochvol_v1_admin_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreCompletion.ProtoReflect.Descriptor instead.
+func (*RestoreCompletion) Descriptor() ([]byte, []int) {
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *RestoreCompletion) GetVolumeId() string {
+	if x != nil {
+		return x.VolumeId
+	}
+	return ""
+}
+
+func (x *RestoreCompletion) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *RestoreCompletion) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
 type UpdateVolumeResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Warnings []string               `protobuf:"bytes,1,rep,name=warnings,proto3" json:"warnings,omitempty"`
@@ -4930,7 +5103,7 @@ type UpdateVolumeResponse struct {
 
 func (x *UpdateVolumeResponse) Reset() {
 	*x = UpdateVolumeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[59]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4942,7 +5115,7 @@ func (x *UpdateVolumeResponse) String() string {
 func (*UpdateVolumeResponse) ProtoMessage() {}
 
 func (x *UpdateVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[59]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4955,7 +5128,7 @@ func (x *UpdateVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateVolumeResponse.ProtoReflect.Descriptor instead.
 func (*UpdateVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *UpdateVolumeResponse) GetWarnings() []string {
@@ -4994,7 +5167,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[60]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5006,7 +5179,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[60]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5019,7 +5192,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Tenant) GetName() string {
@@ -5101,7 +5274,7 @@ type CreateTenantRequest struct {
 
 func (x *CreateTenantRequest) Reset() {
 	*x = CreateTenantRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[61]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5113,7 +5286,7 @@ func (x *CreateTenantRequest) String() string {
 func (*CreateTenantRequest) ProtoMessage() {}
 
 func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[61]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5126,7 +5299,7 @@ func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantRequest.ProtoReflect.Descriptor instead.
 func (*CreateTenantRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *CreateTenantRequest) GetRequestId() uint64 {
@@ -5173,7 +5346,7 @@ type CreateTenantResponse struct {
 
 func (x *CreateTenantResponse) Reset() {
 	*x = CreateTenantResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[62]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5185,7 +5358,7 @@ func (x *CreateTenantResponse) String() string {
 func (*CreateTenantResponse) ProtoMessage() {}
 
 func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[62]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5198,7 +5371,7 @@ func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantResponse.ProtoReflect.Descriptor instead.
 func (*CreateTenantResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *CreateTenantResponse) GetWarnings() []string {
@@ -5216,7 +5389,7 @@ type ListTenantsRequest struct {
 
 func (x *ListTenantsRequest) Reset() {
 	*x = ListTenantsRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[63]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5228,7 +5401,7 @@ func (x *ListTenantsRequest) String() string {
 func (*ListTenantsRequest) ProtoMessage() {}
 
 func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[63]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5241,7 +5414,7 @@ func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsRequest.ProtoReflect.Descriptor instead.
 func (*ListTenantsRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{65}
 }
 
 type ListTenantsResponse struct {
@@ -5253,7 +5426,7 @@ type ListTenantsResponse struct {
 
 func (x *ListTenantsResponse) Reset() {
 	*x = ListTenantsResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[64]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5265,7 +5438,7 @@ func (x *ListTenantsResponse) String() string {
 func (*ListTenantsResponse) ProtoMessage() {}
 
 func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[64]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5278,7 +5451,7 @@ func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsResponse.ProtoReflect.Descriptor instead.
 func (*ListTenantsResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{64}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ListTenantsResponse) GetTenants() []*Tenant {
@@ -5303,7 +5476,7 @@ type UpdateTenantRequest struct {
 
 func (x *UpdateTenantRequest) Reset() {
 	*x = UpdateTenantRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[65]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5315,7 +5488,7 @@ func (x *UpdateTenantRequest) String() string {
 func (*UpdateTenantRequest) ProtoMessage() {}
 
 func (x *UpdateTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[65]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5328,7 +5501,7 @@ func (x *UpdateTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateTenantRequest.ProtoReflect.Descriptor instead.
 func (*UpdateTenantRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{65}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *UpdateTenantRequest) GetRequestId() uint64 {
@@ -5375,7 +5548,7 @@ type UpdateTenantResponse struct {
 
 func (x *UpdateTenantResponse) Reset() {
 	*x = UpdateTenantResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[66]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5387,7 +5560,7 @@ func (x *UpdateTenantResponse) String() string {
 func (*UpdateTenantResponse) ProtoMessage() {}
 
 func (x *UpdateTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[66]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5400,7 +5573,7 @@ func (x *UpdateTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateTenantResponse.ProtoReflect.Descriptor instead.
 func (*UpdateTenantResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{66}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *UpdateTenantResponse) GetWarnings() []string {
@@ -5421,7 +5594,7 @@ type DeleteTenantRequest struct {
 
 func (x *DeleteTenantRequest) Reset() {
 	*x = DeleteTenantRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[67]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5433,7 +5606,7 @@ func (x *DeleteTenantRequest) String() string {
 func (*DeleteTenantRequest) ProtoMessage() {}
 
 func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[67]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5446,7 +5619,7 @@ func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenantRequest.ProtoReflect.Descriptor instead.
 func (*DeleteTenantRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{67}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *DeleteTenantRequest) GetRequestId() uint64 {
@@ -5471,7 +5644,7 @@ type DeleteTenantResponse struct {
 
 func (x *DeleteTenantResponse) Reset() {
 	*x = DeleteTenantResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[68]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5483,7 +5656,7 @@ func (x *DeleteTenantResponse) String() string {
 func (*DeleteTenantResponse) ProtoMessage() {}
 
 func (x *DeleteTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[68]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5496,14 +5669,14 @@ func (x *DeleteTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenantResponse.ProtoReflect.Descriptor instead.
 func (*DeleteTenantResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{68}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{70}
 }
 
 var File_epochvol_v1_admin_proto protoreflect.FileDescriptor
 
 const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x18epochvol/v1/events.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb9\x0f\n" +
+	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x18epochvol/v1/events.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe1\x0f\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uri\x18\x02 \x01(\tR\x03uri\x12\x16\n" +
@@ -5563,11 +5736,12 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x12attachment_version\x18) \x01(\x04H\x03R\x11attachmentVersion\x88\x01\x01\x12*\n" +
 	"\x11is_update_pending\x18F \x01(\bR\x0fisUpdatePending\x12.\n" +
 	"\x13corrupt_block_count\x18Z \x01(\x04R\x11corruptBlockCount\x12:\n" +
-	"\x19snapshot_and_resize_count\x18\x85\x02 \x01(\x04R\x16snapshotAndResizeCountB\x0e\n" +
+	"\x19snapshot_and_resize_count\x18\x85\x02 \x01(\x04R\x16snapshotAndResizeCount\x12&\n" +
+	"\x0erestore_source\x18\x86\x03 \x01(\tR\rrestoreSourceB\x0e\n" +
 	"\f_lag_secondsB\x1d\n" +
 	"\x1b_estimated_recovery_secondsB\r\n" +
 	"\v_used_bytesB\x15\n" +
-	"\x13_attachment_version\"\xa3\x02\n" +
+	"\x13_attachment_version\"\xbc\x02\n" +
 	"\n" +
 	"Attachment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -5582,7 +5756,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\aboot_id\x18\a \x01(\x06R\x06bootId\x12!\n" +
 	"\fnamespace_id\x18\b \x01(\x06R\vnamespaceId\x12\x1d\n" +
 	"\n" +
-	"service_id\x18\t \x01(\x06R\tserviceId\"\xed\x01\n" +
+	"service_id\x18\t \x01(\x06R\tserviceId\x12\x17\n" +
+	"\x06region\x18\x86\x03 \x01(\tR\x06region\"\x8d\x02\n" +
 	"\x10AttachmentChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\tR\bvolumeId\x12\x1f\n" +
@@ -5590,7 +5765,9 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"removedIds\x12-\n" +
 	"\x05added\x18\x04 \x01(\v2\x17.epochvol.v1.AttachmentR\x05added\x12-\n" +
 	"\x12attachment_version\x18\x05 \x01(\x04R\x11attachmentVersion\x12)\n" +
-	"\x10cancels_addition\x18\x06 \x01(\bR\x0fcancelsAddition\"\x85\x01\n" +
+	"\x10cancels_addition\x18\x06 \x01(\bR\x0fcancelsAddition\x12\x1e\n" +
+	"\n" +
+	"is_restore\x18\x86\x03 \x01(\bR\tisRestore\"\x85\x01\n" +
 	"\x10AttachmentResult\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x01 \x01(\rR\terrorCode\x12#\n" +
@@ -5610,7 +5787,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x11transferred_bytes\x18\x01 \x01(\x04R\x10transferredBytes\x122\n" +
 	"\x15estimated_total_bytes\x18\x02 \x01(\x04R\x13estimatedTotalBytes\x12C\n" +
 	"\x1bestimated_remaining_seconds\x18\x03 \x01(\x01H\x00R\x19estimatedRemainingSeconds\x88\x01\x01B\x1e\n" +
-	"\x1c_estimated_remaining_seconds\"\xae\x03\n" +
+	"\x1c_estimated_remaining_seconds\"\xdf\x03\n" +
 	"\x14CreateVolumesRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
@@ -5626,9 +5803,13 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\rremote_copies\x18\xd3\x01 \x01(\rR\fremoteCopies\x12\x1e\n" +
 	"\bmax_iops\x18\n" +
 	" \x01(\x04H\x00R\amaxIops\x88\x01\x01\x123\n" +
-	"\x13max_bandwidth_bytes\x18\v \x01(\x04H\x01R\x11maxBandwidthBytes\x88\x01\x01B\v\n" +
+	"\x13max_bandwidth_bytes\x18\v \x01(\x04H\x01R\x11maxBandwidthBytes\x88\x01\x01\x12/\n" +
+	"\arestore\x18\x86\x03 \x01(\v2\x14.epochvol.v1.RestoreR\arestoreB\v\n" +
 	"\t_max_iopsB\x16\n" +
-	"\x14_max_bandwidth_bytes\"3\n" +
+	"\x14_max_bandwidth_bytes\"5\n" +
+	"\aRestore\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\tR\x06source\"3\n" +
 	"\x15CreateVolumesResponse\x12\x1a\n" +
 	"\bwarnings\x18\x01 \x03(\tR\bwarnings\"Z\n" +
 	"\x12ListVolumesRequest\x12\x14\n" +
@@ -5636,13 +5817,14 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x13omits_unknown_names\x18\x02 \x01(\bR\x11omitsUnknownNames\"q\n" +
 	"\x13ListVolumesResponse\x12-\n" +
 	"\avolumes\x18\x01 \x03(\v2\x13.epochvol.v1.VolumeR\avolumes\x12+\n" +
-	"\x11unavailable_names\x18\x02 \x03(\tR\x10unavailableNames\"\xd7\x01\n" +
+	"\x11unavailable_names\x18\x02 \x03(\tR\x10unavailableNames\"\x98\x02\n" +
 	"\x14DeleteVolumesRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12<\n" +
 	"\x03ids\x18\x03 \x03(\v2*.epochvol.v1.DeleteVolumesRequest.IdsEntryR\x03ids\x12\x14\n" +
-	"\x05force\x18\x04 \x01(\bR\x05force\x1a6\n" +
+	"\x05force\x18\x04 \x01(\bR\x05force\x12?\n" +
+	"\x1brequires_incomplete_restore\x18\x86\x03 \x01(\bR\x19requiresIncompleteRestore\x1a6\n" +
 	"\bIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"<\n" +
@@ -5956,7 +6138,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"V\n" +
 	"\x15RebuildQuorumResponse\x12!\n" +
 	"\fvolume_count\x18\x01 \x01(\rR\vvolumeCount\x12\x1a\n" +
-	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"\x8b\x04\n" +
+	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"\xdb\x04\n" +
 	"\x13UpdateVolumeRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
@@ -5973,10 +6155,17 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x0ereset_max_iops\x18\n" +
 	" \x01(\bR\fresetMaxIops\x12.\n" +
 	"\x13reset_max_bandwidth\x18\v \x01(\bR\x11resetMaxBandwidth\x12%\n" +
-	"\x0estandby_region\x18\x1a \x01(\tR\rstandbyRegionB\t\n" +
+	"\x0estandby_region\x18\x1a \x01(\tR\rstandbyRegion\x12N\n" +
+	"\x12restore_completion\x18\x86\x03 \x01(\v2\x1e.epochvol.v1.RestoreCompletionR\x11restoreCompletionB\t\n" +
 	"\a_tenantB\v\n" +
 	"\t_max_iopsB\x16\n" +
-	"\x14_max_bandwidth_bytes\"a\n" +
+	"\x14_max_bandwidth_bytes\"u\n" +
+	"\x11RestoreCompletion\x12\x1b\n" +
+	"\tvolume_id\x18\x01 \x01(\tR\bvolumeId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12#\n" +
+	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\"a\n" +
 	"\x14UpdateVolumeResponse\x12\x1a\n" +
 	"\bwarnings\x18\x01 \x03(\tR\bwarnings\x12-\n" +
 	"\avolumes\x18\x02 \x03(\v2\x13.epochvol.v1.VolumeR\avolumes\"\xca\x02\n" +
@@ -6067,7 +6256,7 @@ func file_epochvol_v1_admin_proto_rawDescGZIP() []byte {
 	return file_epochvol_v1_admin_proto_rawDescData
 }
 
-var file_epochvol_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
+var file_epochvol_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_epochvol_v1_admin_proto_goTypes = []any{
 	(*Volume)(nil),                    // 0: epochvol.v1.Volume
 	(*Attachment)(nil),                // 1: epochvol.v1.Attachment
@@ -6078,75 +6267,77 @@ var file_epochvol_v1_admin_proto_goTypes = []any{
 	(*Fork)(nil),                      // 6: epochvol.v1.Fork
 	(*Backfill)(nil),                  // 7: epochvol.v1.Backfill
 	(*CreateVolumesRequest)(nil),      // 8: epochvol.v1.CreateVolumesRequest
-	(*CreateVolumesResponse)(nil),     // 9: epochvol.v1.CreateVolumesResponse
-	(*ListVolumesRequest)(nil),        // 10: epochvol.v1.ListVolumesRequest
-	(*ListVolumesResponse)(nil),       // 11: epochvol.v1.ListVolumesResponse
-	(*DeleteVolumesRequest)(nil),      // 12: epochvol.v1.DeleteVolumesRequest
-	(*DeleteVolumesResponse)(nil),     // 13: epochvol.v1.DeleteVolumesResponse
-	(*ResizeVolumeRequest)(nil),       // 14: epochvol.v1.ResizeVolumeRequest
-	(*ResizeVolumeResponse)(nil),      // 15: epochvol.v1.ResizeVolumeResponse
-	(*VerifyVolumeRequest)(nil),       // 16: epochvol.v1.VerifyVolumeRequest
-	(*VerifyVolumeResponse)(nil),      // 17: epochvol.v1.VerifyVolumeResponse
-	(*CopyDifference)(nil),            // 18: epochvol.v1.CopyDifference
-	(*MoveVolumesRequest)(nil),        // 19: epochvol.v1.MoveVolumesRequest
-	(*TenantFailback)(nil),            // 20: epochvol.v1.TenantFailback
-	(*MoveVolumesResponse)(nil),       // 21: epochvol.v1.MoveVolumesResponse
-	(*PromoteVolumeRequest)(nil),      // 22: epochvol.v1.PromoteVolumeRequest
-	(*PromoteVolumeResponse)(nil),     // 23: epochvol.v1.PromoteVolumeResponse
-	(*PromotionOutcome)(nil),          // 24: epochvol.v1.PromotionOutcome
-	(*Failover)(nil),                  // 25: epochvol.v1.Failover
-	(*ListFailoversRequest)(nil),      // 26: epochvol.v1.ListFailoversRequest
-	(*ListFailoversResponse)(nil),     // 27: epochvol.v1.ListFailoversResponse
-	(*LostWrite)(nil),                 // 28: epochvol.v1.LostWrite
-	(*ListLostWritesRequest)(nil),     // 29: epochvol.v1.ListLostWritesRequest
-	(*ListLostWritesResponse)(nil),    // 30: epochvol.v1.ListLostWritesResponse
-	(*AddLostWritesRequest)(nil),      // 31: epochvol.v1.AddLostWritesRequest
-	(*AddLostWritesResponse)(nil),     // 32: epochvol.v1.AddLostWritesResponse
-	(*Region)(nil),                    // 33: epochvol.v1.Region
-	(*Node)(nil),                      // 34: epochvol.v1.Node
-	(*Link)(nil),                      // 35: epochvol.v1.Link
-	(*GetStatusRequest)(nil),          // 36: epochvol.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 37: epochvol.v1.GetStatusResponse
-	(*Controller)(nil),                // 38: epochvol.v1.Controller
-	(*LagBreach)(nil),                 // 39: epochvol.v1.LagBreach
-	(*VolumeActivity)(nil),            // 40: epochvol.v1.VolumeActivity
-	(*Snapshot)(nil),                  // 41: epochvol.v1.Snapshot
-	(*CreateSnapshotRequest)(nil),     // 42: epochvol.v1.CreateSnapshotRequest
-	(*CreateSnapshotResponse)(nil),    // 43: epochvol.v1.CreateSnapshotResponse
-	(*ListSnapshotsRequest)(nil),      // 44: epochvol.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),     // 45: epochvol.v1.ListSnapshotsResponse
-	(*DeleteSnapshotRequest)(nil),     // 46: epochvol.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),    // 47: epochvol.v1.DeleteSnapshotResponse
-	(*UpdateDrillRequest)(nil),        // 48: epochvol.v1.UpdateDrillRequest
-	(*UpdateDrillResponse)(nil),       // 49: epochvol.v1.UpdateDrillResponse
-	(*AddNodeRequest)(nil),            // 50: epochvol.v1.AddNodeRequest
-	(*AddNodeResponse)(nil),           // 51: epochvol.v1.AddNodeResponse
-	(*DrainNodeRequest)(nil),          // 52: epochvol.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),         // 53: epochvol.v1.DrainNodeResponse
-	(*RemoveNodeRequest)(nil),         // 54: epochvol.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),        // 55: epochvol.v1.RemoveNodeResponse
-	(*RebuildQuorumRequest)(nil),      // 56: epochvol.v1.RebuildQuorumRequest
-	(*RebuildQuorumResponse)(nil),     // 57: epochvol.v1.RebuildQuorumResponse
-	(*UpdateVolumeRequest)(nil),       // 58: epochvol.v1.UpdateVolumeRequest
-	(*UpdateVolumeResponse)(nil),      // 59: epochvol.v1.UpdateVolumeResponse
-	(*Tenant)(nil),                    // 60: epochvol.v1.Tenant
-	(*CreateTenantRequest)(nil),       // 61: epochvol.v1.CreateTenantRequest
-	(*CreateTenantResponse)(nil),      // 62: epochvol.v1.CreateTenantResponse
-	(*ListTenantsRequest)(nil),        // 63: epochvol.v1.ListTenantsRequest
-	(*ListTenantsResponse)(nil),       // 64: epochvol.v1.ListTenantsResponse
-	(*UpdateTenantRequest)(nil),       // 65: epochvol.v1.UpdateTenantRequest
-	(*UpdateTenantResponse)(nil),      // 66: epochvol.v1.UpdateTenantResponse
-	(*DeleteTenantRequest)(nil),       // 67: epochvol.v1.DeleteTenantRequest
-	(*DeleteTenantResponse)(nil),      // 68: epochvol.v1.DeleteTenantResponse
-	nil,                               // 69: epochvol.v1.DeleteVolumesRequest.IdsEntry
-	nil,                               // 70: epochvol.v1.GetStatusResponse.ProtectionCountsEntry
-	nil,                               // 71: epochvol.v1.GetStatusResponse.FullCopyCountsEntry
-	nil,                               // 72: epochvol.v1.UpdateDrillResponse.UrisEntry
-	(*timestamppb.Timestamp)(nil),     // 73: google.protobuf.Timestamp
-	(*ListEventsRequest)(nil),         // 74: epochvol.v1.ListEventsRequest
-	(*ListIncidentsRequest)(nil),      // 75: epochvol.v1.ListIncidentsRequest
-	(*ListEventsResponse)(nil),        // 76: epochvol.v1.ListEventsResponse
-	(*ListIncidentsResponse)(nil),     // 77: epochvol.v1.ListIncidentsResponse
+	(*Restore)(nil),                   // 9: epochvol.v1.Restore
+	(*CreateVolumesResponse)(nil),     // 10: epochvol.v1.CreateVolumesResponse
+	(*ListVolumesRequest)(nil),        // 11: epochvol.v1.ListVolumesRequest
+	(*ListVolumesResponse)(nil),       // 12: epochvol.v1.ListVolumesResponse
+	(*DeleteVolumesRequest)(nil),      // 13: epochvol.v1.DeleteVolumesRequest
+	(*DeleteVolumesResponse)(nil),     // 14: epochvol.v1.DeleteVolumesResponse
+	(*ResizeVolumeRequest)(nil),       // 15: epochvol.v1.ResizeVolumeRequest
+	(*ResizeVolumeResponse)(nil),      // 16: epochvol.v1.ResizeVolumeResponse
+	(*VerifyVolumeRequest)(nil),       // 17: epochvol.v1.VerifyVolumeRequest
+	(*VerifyVolumeResponse)(nil),      // 18: epochvol.v1.VerifyVolumeResponse
+	(*CopyDifference)(nil),            // 19: epochvol.v1.CopyDifference
+	(*MoveVolumesRequest)(nil),        // 20: epochvol.v1.MoveVolumesRequest
+	(*TenantFailback)(nil),            // 21: epochvol.v1.TenantFailback
+	(*MoveVolumesResponse)(nil),       // 22: epochvol.v1.MoveVolumesResponse
+	(*PromoteVolumeRequest)(nil),      // 23: epochvol.v1.PromoteVolumeRequest
+	(*PromoteVolumeResponse)(nil),     // 24: epochvol.v1.PromoteVolumeResponse
+	(*PromotionOutcome)(nil),          // 25: epochvol.v1.PromotionOutcome
+	(*Failover)(nil),                  // 26: epochvol.v1.Failover
+	(*ListFailoversRequest)(nil),      // 27: epochvol.v1.ListFailoversRequest
+	(*ListFailoversResponse)(nil),     // 28: epochvol.v1.ListFailoversResponse
+	(*LostWrite)(nil),                 // 29: epochvol.v1.LostWrite
+	(*ListLostWritesRequest)(nil),     // 30: epochvol.v1.ListLostWritesRequest
+	(*ListLostWritesResponse)(nil),    // 31: epochvol.v1.ListLostWritesResponse
+	(*AddLostWritesRequest)(nil),      // 32: epochvol.v1.AddLostWritesRequest
+	(*AddLostWritesResponse)(nil),     // 33: epochvol.v1.AddLostWritesResponse
+	(*Region)(nil),                    // 34: epochvol.v1.Region
+	(*Node)(nil),                      // 35: epochvol.v1.Node
+	(*Link)(nil),                      // 36: epochvol.v1.Link
+	(*GetStatusRequest)(nil),          // 37: epochvol.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 38: epochvol.v1.GetStatusResponse
+	(*Controller)(nil),                // 39: epochvol.v1.Controller
+	(*LagBreach)(nil),                 // 40: epochvol.v1.LagBreach
+	(*VolumeActivity)(nil),            // 41: epochvol.v1.VolumeActivity
+	(*Snapshot)(nil),                  // 42: epochvol.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),     // 43: epochvol.v1.CreateSnapshotRequest
+	(*CreateSnapshotResponse)(nil),    // 44: epochvol.v1.CreateSnapshotResponse
+	(*ListSnapshotsRequest)(nil),      // 45: epochvol.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),     // 46: epochvol.v1.ListSnapshotsResponse
+	(*DeleteSnapshotRequest)(nil),     // 47: epochvol.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),    // 48: epochvol.v1.DeleteSnapshotResponse
+	(*UpdateDrillRequest)(nil),        // 49: epochvol.v1.UpdateDrillRequest
+	(*UpdateDrillResponse)(nil),       // 50: epochvol.v1.UpdateDrillResponse
+	(*AddNodeRequest)(nil),            // 51: epochvol.v1.AddNodeRequest
+	(*AddNodeResponse)(nil),           // 52: epochvol.v1.AddNodeResponse
+	(*DrainNodeRequest)(nil),          // 53: epochvol.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),         // 54: epochvol.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),         // 55: epochvol.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),        // 56: epochvol.v1.RemoveNodeResponse
+	(*RebuildQuorumRequest)(nil),      // 57: epochvol.v1.RebuildQuorumRequest
+	(*RebuildQuorumResponse)(nil),     // 58: epochvol.v1.RebuildQuorumResponse
+	(*UpdateVolumeRequest)(nil),       // 59: epochvol.v1.UpdateVolumeRequest
+	(*RestoreCompletion)(nil),         // 60: epochvol.v1.RestoreCompletion
+	(*UpdateVolumeResponse)(nil),      // 61: epochvol.v1.UpdateVolumeResponse
+	(*Tenant)(nil),                    // 62: epochvol.v1.Tenant
+	(*CreateTenantRequest)(nil),       // 63: epochvol.v1.CreateTenantRequest
+	(*CreateTenantResponse)(nil),      // 64: epochvol.v1.CreateTenantResponse
+	(*ListTenantsRequest)(nil),        // 65: epochvol.v1.ListTenantsRequest
+	(*ListTenantsResponse)(nil),       // 66: epochvol.v1.ListTenantsResponse
+	(*UpdateTenantRequest)(nil),       // 67: epochvol.v1.UpdateTenantRequest
+	(*UpdateTenantResponse)(nil),      // 68: epochvol.v1.UpdateTenantResponse
+	(*DeleteTenantRequest)(nil),       // 69: epochvol.v1.DeleteTenantRequest
+	(*DeleteTenantResponse)(nil),      // 70: epochvol.v1.DeleteTenantResponse
+	nil,                               // 71: epochvol.v1.DeleteVolumesRequest.IdsEntry
+	nil,                               // 72: epochvol.v1.GetStatusResponse.ProtectionCountsEntry
+	nil,                               // 73: epochvol.v1.GetStatusResponse.FullCopyCountsEntry
+	nil,                               // 74: epochvol.v1.UpdateDrillResponse.UrisEntry
+	(*timestamppb.Timestamp)(nil),     // 75: google.protobuf.Timestamp
+	(*ListEventsRequest)(nil),         // 76: epochvol.v1.ListEventsRequest
+	(*ListIncidentsRequest)(nil),      // 77: epochvol.v1.ListIncidentsRequest
+	(*ListEventsResponse)(nil),        // 78: epochvol.v1.ListEventsResponse
+	(*ListIncidentsResponse)(nil),     // 79: epochvol.v1.ListIncidentsResponse
 }
 var file_epochvol_v1_admin_proto_depIdxs = []int32{
 	7,  // 0: epochvol.v1.Volume.backfill:type_name -> epochvol.v1.Backfill
@@ -6154,105 +6345,107 @@ var file_epochvol_v1_admin_proto_depIdxs = []int32{
 	7,  // 2: epochvol.v1.Volume.witness_backfill:type_name -> epochvol.v1.Backfill
 	7,  // 3: epochvol.v1.Volume.mirror_backfill:type_name -> epochvol.v1.Backfill
 	1,  // 4: epochvol.v1.Volume.attachments:type_name -> epochvol.v1.Attachment
-	73, // 5: epochvol.v1.Attachment.attach_time:type_name -> google.protobuf.Timestamp
+	75, // 5: epochvol.v1.Attachment.attach_time:type_name -> google.protobuf.Timestamp
 	1,  // 6: epochvol.v1.AttachmentChange.added:type_name -> epochvol.v1.Attachment
 	2,  // 7: epochvol.v1.UpdateAttachmentsRequest.changes:type_name -> epochvol.v1.AttachmentChange
 	3,  // 8: epochvol.v1.UpdateAttachmentsResponse.results:type_name -> epochvol.v1.AttachmentResult
-	0,  // 9: epochvol.v1.ListVolumesResponse.volumes:type_name -> epochvol.v1.Volume
-	69, // 10: epochvol.v1.DeleteVolumesRequest.ids:type_name -> epochvol.v1.DeleteVolumesRequest.IdsEntry
-	18, // 11: epochvol.v1.VerifyVolumeResponse.differences:type_name -> epochvol.v1.CopyDifference
-	20, // 12: epochvol.v1.MoveVolumesRequest.tenant_failback:type_name -> epochvol.v1.TenantFailback
-	24, // 13: epochvol.v1.PromoteVolumeRequest.accepted_outcome:type_name -> epochvol.v1.PromotionOutcome
-	25, // 14: epochvol.v1.PromoteVolumeResponse.failover:type_name -> epochvol.v1.Failover
-	24, // 15: epochvol.v1.PromoteVolumeResponse.outcome:type_name -> epochvol.v1.PromotionOutcome
-	73, // 16: epochvol.v1.Failover.last_surviving_write_time:type_name -> google.protobuf.Timestamp
-	73, // 17: epochvol.v1.Failover.last_contact_time:type_name -> google.protobuf.Timestamp
-	73, // 18: epochvol.v1.Failover.detected_time:type_name -> google.protobuf.Timestamp
-	73, // 19: epochvol.v1.Failover.sealed_time:type_name -> google.protobuf.Timestamp
-	73, // 20: epochvol.v1.Failover.fetched_time:type_name -> google.protobuf.Timestamp
-	73, // 21: epochvol.v1.Failover.survived_before_time:type_name -> google.protobuf.Timestamp
-	73, // 22: epochvol.v1.Failover.acknowledged_until_time:type_name -> google.protobuf.Timestamp
-	25, // 23: epochvol.v1.ListFailoversResponse.failovers:type_name -> epochvol.v1.Failover
-	73, // 24: epochvol.v1.LostWrite.time:type_name -> google.protobuf.Timestamp
-	73, // 25: epochvol.v1.LostWrite.old_owner_time:type_name -> google.protobuf.Timestamp
-	28, // 26: epochvol.v1.ListLostWritesResponse.lost_writes:type_name -> epochvol.v1.LostWrite
-	28, // 27: epochvol.v1.AddLostWritesRequest.lost_writes:type_name -> epochvol.v1.LostWrite
-	33, // 28: epochvol.v1.GetStatusResponse.regions:type_name -> epochvol.v1.Region
-	34, // 29: epochvol.v1.GetStatusResponse.nodes:type_name -> epochvol.v1.Node
-	35, // 30: epochvol.v1.GetStatusResponse.links:type_name -> epochvol.v1.Link
-	70, // 31: epochvol.v1.GetStatusResponse.protection_counts:type_name -> epochvol.v1.GetStatusResponse.ProtectionCountsEntry
-	71, // 32: epochvol.v1.GetStatusResponse.full_copy_counts:type_name -> epochvol.v1.GetStatusResponse.FullCopyCountsEntry
-	7,  // 33: epochvol.v1.GetStatusResponse.backfill:type_name -> epochvol.v1.Backfill
-	40, // 34: epochvol.v1.GetStatusResponse.busiest_volumes:type_name -> epochvol.v1.VolumeActivity
-	40, // 35: epochvol.v1.GetStatusResponse.slowest_volumes:type_name -> epochvol.v1.VolumeActivity
-	38, // 36: epochvol.v1.GetStatusResponse.controllers:type_name -> epochvol.v1.Controller
-	39, // 37: epochvol.v1.GetStatusResponse.lag_breaches:type_name -> epochvol.v1.LagBreach
-	73, // 38: epochvol.v1.LagBreach.time:type_name -> google.protobuf.Timestamp
-	73, // 39: epochvol.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
-	41, // 40: epochvol.v1.ListSnapshotsResponse.snapshots:type_name -> epochvol.v1.Snapshot
-	72, // 41: epochvol.v1.UpdateDrillResponse.uris:type_name -> epochvol.v1.UpdateDrillResponse.UrisEntry
-	73, // 42: epochvol.v1.UpdateDrillResponse.last_surviving_write_time:type_name -> google.protobuf.Timestamp
-	0,  // 43: epochvol.v1.UpdateVolumeResponse.volumes:type_name -> epochvol.v1.Volume
-	60, // 44: epochvol.v1.ListTenantsResponse.tenants:type_name -> epochvol.v1.Tenant
-	8,  // 45: epochvol.v1.AdminService.CreateVolumes:input_type -> epochvol.v1.CreateVolumesRequest
-	10, // 46: epochvol.v1.AdminService.ListVolumes:input_type -> epochvol.v1.ListVolumesRequest
-	12, // 47: epochvol.v1.AdminService.DeleteVolumes:input_type -> epochvol.v1.DeleteVolumesRequest
-	14, // 48: epochvol.v1.AdminService.ResizeVolume:input_type -> epochvol.v1.ResizeVolumeRequest
-	58, // 49: epochvol.v1.AdminService.UpdateVolume:input_type -> epochvol.v1.UpdateVolumeRequest
-	4,  // 50: epochvol.v1.AdminService.UpdateAttachments:input_type -> epochvol.v1.UpdateAttachmentsRequest
-	16, // 51: epochvol.v1.AdminService.VerifyVolume:input_type -> epochvol.v1.VerifyVolumeRequest
-	19, // 52: epochvol.v1.AdminService.MoveVolumes:input_type -> epochvol.v1.MoveVolumesRequest
-	22, // 53: epochvol.v1.AdminService.PromoteVolume:input_type -> epochvol.v1.PromoteVolumeRequest
-	26, // 54: epochvol.v1.AdminService.ListFailovers:input_type -> epochvol.v1.ListFailoversRequest
-	29, // 55: epochvol.v1.AdminService.ListLostWrites:input_type -> epochvol.v1.ListLostWritesRequest
-	31, // 56: epochvol.v1.AdminService.AddLostWrites:input_type -> epochvol.v1.AddLostWritesRequest
-	36, // 57: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
-	74, // 58: epochvol.v1.AdminService.ListEvents:input_type -> epochvol.v1.ListEventsRequest
-	75, // 59: epochvol.v1.AdminService.ListIncidents:input_type -> epochvol.v1.ListIncidentsRequest
-	42, // 60: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
-	44, // 61: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
-	46, // 62: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
-	48, // 63: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
-	61, // 64: epochvol.v1.AdminService.CreateTenant:input_type -> epochvol.v1.CreateTenantRequest
-	63, // 65: epochvol.v1.AdminService.ListTenants:input_type -> epochvol.v1.ListTenantsRequest
-	65, // 66: epochvol.v1.AdminService.UpdateTenant:input_type -> epochvol.v1.UpdateTenantRequest
-	67, // 67: epochvol.v1.AdminService.DeleteTenant:input_type -> epochvol.v1.DeleteTenantRequest
-	50, // 68: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
-	52, // 69: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
-	54, // 70: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
-	56, // 71: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
-	9,  // 72: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
-	11, // 73: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
-	13, // 74: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
-	15, // 75: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
-	59, // 76: epochvol.v1.AdminService.UpdateVolume:output_type -> epochvol.v1.UpdateVolumeResponse
-	5,  // 77: epochvol.v1.AdminService.UpdateAttachments:output_type -> epochvol.v1.UpdateAttachmentsResponse
-	17, // 78: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
-	21, // 79: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
-	23, // 80: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
-	27, // 81: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
-	30, // 82: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
-	32, // 83: epochvol.v1.AdminService.AddLostWrites:output_type -> epochvol.v1.AddLostWritesResponse
-	37, // 84: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
-	76, // 85: epochvol.v1.AdminService.ListEvents:output_type -> epochvol.v1.ListEventsResponse
-	77, // 86: epochvol.v1.AdminService.ListIncidents:output_type -> epochvol.v1.ListIncidentsResponse
-	43, // 87: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
-	45, // 88: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
-	47, // 89: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
-	49, // 90: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
-	62, // 91: epochvol.v1.AdminService.CreateTenant:output_type -> epochvol.v1.CreateTenantResponse
-	64, // 92: epochvol.v1.AdminService.ListTenants:output_type -> epochvol.v1.ListTenantsResponse
-	66, // 93: epochvol.v1.AdminService.UpdateTenant:output_type -> epochvol.v1.UpdateTenantResponse
-	68, // 94: epochvol.v1.AdminService.DeleteTenant:output_type -> epochvol.v1.DeleteTenantResponse
-	51, // 95: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
-	53, // 96: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
-	55, // 97: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
-	57, // 98: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
-	72, // [72:99] is the sub-list for method output_type
-	45, // [45:72] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	9,  // 9: epochvol.v1.CreateVolumesRequest.restore:type_name -> epochvol.v1.Restore
+	0,  // 10: epochvol.v1.ListVolumesResponse.volumes:type_name -> epochvol.v1.Volume
+	71, // 11: epochvol.v1.DeleteVolumesRequest.ids:type_name -> epochvol.v1.DeleteVolumesRequest.IdsEntry
+	19, // 12: epochvol.v1.VerifyVolumeResponse.differences:type_name -> epochvol.v1.CopyDifference
+	21, // 13: epochvol.v1.MoveVolumesRequest.tenant_failback:type_name -> epochvol.v1.TenantFailback
+	25, // 14: epochvol.v1.PromoteVolumeRequest.accepted_outcome:type_name -> epochvol.v1.PromotionOutcome
+	26, // 15: epochvol.v1.PromoteVolumeResponse.failover:type_name -> epochvol.v1.Failover
+	25, // 16: epochvol.v1.PromoteVolumeResponse.outcome:type_name -> epochvol.v1.PromotionOutcome
+	75, // 17: epochvol.v1.Failover.last_surviving_write_time:type_name -> google.protobuf.Timestamp
+	75, // 18: epochvol.v1.Failover.last_contact_time:type_name -> google.protobuf.Timestamp
+	75, // 19: epochvol.v1.Failover.detected_time:type_name -> google.protobuf.Timestamp
+	75, // 20: epochvol.v1.Failover.sealed_time:type_name -> google.protobuf.Timestamp
+	75, // 21: epochvol.v1.Failover.fetched_time:type_name -> google.protobuf.Timestamp
+	75, // 22: epochvol.v1.Failover.survived_before_time:type_name -> google.protobuf.Timestamp
+	75, // 23: epochvol.v1.Failover.acknowledged_until_time:type_name -> google.protobuf.Timestamp
+	26, // 24: epochvol.v1.ListFailoversResponse.failovers:type_name -> epochvol.v1.Failover
+	75, // 25: epochvol.v1.LostWrite.time:type_name -> google.protobuf.Timestamp
+	75, // 26: epochvol.v1.LostWrite.old_owner_time:type_name -> google.protobuf.Timestamp
+	29, // 27: epochvol.v1.ListLostWritesResponse.lost_writes:type_name -> epochvol.v1.LostWrite
+	29, // 28: epochvol.v1.AddLostWritesRequest.lost_writes:type_name -> epochvol.v1.LostWrite
+	34, // 29: epochvol.v1.GetStatusResponse.regions:type_name -> epochvol.v1.Region
+	35, // 30: epochvol.v1.GetStatusResponse.nodes:type_name -> epochvol.v1.Node
+	36, // 31: epochvol.v1.GetStatusResponse.links:type_name -> epochvol.v1.Link
+	72, // 32: epochvol.v1.GetStatusResponse.protection_counts:type_name -> epochvol.v1.GetStatusResponse.ProtectionCountsEntry
+	73, // 33: epochvol.v1.GetStatusResponse.full_copy_counts:type_name -> epochvol.v1.GetStatusResponse.FullCopyCountsEntry
+	7,  // 34: epochvol.v1.GetStatusResponse.backfill:type_name -> epochvol.v1.Backfill
+	41, // 35: epochvol.v1.GetStatusResponse.busiest_volumes:type_name -> epochvol.v1.VolumeActivity
+	41, // 36: epochvol.v1.GetStatusResponse.slowest_volumes:type_name -> epochvol.v1.VolumeActivity
+	39, // 37: epochvol.v1.GetStatusResponse.controllers:type_name -> epochvol.v1.Controller
+	40, // 38: epochvol.v1.GetStatusResponse.lag_breaches:type_name -> epochvol.v1.LagBreach
+	75, // 39: epochvol.v1.LagBreach.time:type_name -> google.protobuf.Timestamp
+	75, // 40: epochvol.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
+	42, // 41: epochvol.v1.ListSnapshotsResponse.snapshots:type_name -> epochvol.v1.Snapshot
+	74, // 42: epochvol.v1.UpdateDrillResponse.uris:type_name -> epochvol.v1.UpdateDrillResponse.UrisEntry
+	75, // 43: epochvol.v1.UpdateDrillResponse.last_surviving_write_time:type_name -> google.protobuf.Timestamp
+	60, // 44: epochvol.v1.UpdateVolumeRequest.restore_completion:type_name -> epochvol.v1.RestoreCompletion
+	0,  // 45: epochvol.v1.UpdateVolumeResponse.volumes:type_name -> epochvol.v1.Volume
+	62, // 46: epochvol.v1.ListTenantsResponse.tenants:type_name -> epochvol.v1.Tenant
+	8,  // 47: epochvol.v1.AdminService.CreateVolumes:input_type -> epochvol.v1.CreateVolumesRequest
+	11, // 48: epochvol.v1.AdminService.ListVolumes:input_type -> epochvol.v1.ListVolumesRequest
+	13, // 49: epochvol.v1.AdminService.DeleteVolumes:input_type -> epochvol.v1.DeleteVolumesRequest
+	15, // 50: epochvol.v1.AdminService.ResizeVolume:input_type -> epochvol.v1.ResizeVolumeRequest
+	59, // 51: epochvol.v1.AdminService.UpdateVolume:input_type -> epochvol.v1.UpdateVolumeRequest
+	4,  // 52: epochvol.v1.AdminService.UpdateAttachments:input_type -> epochvol.v1.UpdateAttachmentsRequest
+	17, // 53: epochvol.v1.AdminService.VerifyVolume:input_type -> epochvol.v1.VerifyVolumeRequest
+	20, // 54: epochvol.v1.AdminService.MoveVolumes:input_type -> epochvol.v1.MoveVolumesRequest
+	23, // 55: epochvol.v1.AdminService.PromoteVolume:input_type -> epochvol.v1.PromoteVolumeRequest
+	27, // 56: epochvol.v1.AdminService.ListFailovers:input_type -> epochvol.v1.ListFailoversRequest
+	30, // 57: epochvol.v1.AdminService.ListLostWrites:input_type -> epochvol.v1.ListLostWritesRequest
+	32, // 58: epochvol.v1.AdminService.AddLostWrites:input_type -> epochvol.v1.AddLostWritesRequest
+	37, // 59: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
+	76, // 60: epochvol.v1.AdminService.ListEvents:input_type -> epochvol.v1.ListEventsRequest
+	77, // 61: epochvol.v1.AdminService.ListIncidents:input_type -> epochvol.v1.ListIncidentsRequest
+	43, // 62: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
+	45, // 63: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
+	47, // 64: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
+	49, // 65: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
+	63, // 66: epochvol.v1.AdminService.CreateTenant:input_type -> epochvol.v1.CreateTenantRequest
+	65, // 67: epochvol.v1.AdminService.ListTenants:input_type -> epochvol.v1.ListTenantsRequest
+	67, // 68: epochvol.v1.AdminService.UpdateTenant:input_type -> epochvol.v1.UpdateTenantRequest
+	69, // 69: epochvol.v1.AdminService.DeleteTenant:input_type -> epochvol.v1.DeleteTenantRequest
+	51, // 70: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
+	53, // 71: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
+	55, // 72: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
+	57, // 73: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
+	10, // 74: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
+	12, // 75: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
+	14, // 76: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
+	16, // 77: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
+	61, // 78: epochvol.v1.AdminService.UpdateVolume:output_type -> epochvol.v1.UpdateVolumeResponse
+	5,  // 79: epochvol.v1.AdminService.UpdateAttachments:output_type -> epochvol.v1.UpdateAttachmentsResponse
+	18, // 80: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
+	22, // 81: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
+	24, // 82: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
+	28, // 83: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
+	31, // 84: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
+	33, // 85: epochvol.v1.AdminService.AddLostWrites:output_type -> epochvol.v1.AddLostWritesResponse
+	38, // 86: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
+	78, // 87: epochvol.v1.AdminService.ListEvents:output_type -> epochvol.v1.ListEventsResponse
+	79, // 88: epochvol.v1.AdminService.ListIncidents:output_type -> epochvol.v1.ListIncidentsResponse
+	44, // 89: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
+	46, // 90: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
+	48, // 91: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
+	50, // 92: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
+	64, // 93: epochvol.v1.AdminService.CreateTenant:output_type -> epochvol.v1.CreateTenantResponse
+	66, // 94: epochvol.v1.AdminService.ListTenants:output_type -> epochvol.v1.ListTenantsResponse
+	68, // 95: epochvol.v1.AdminService.UpdateTenant:output_type -> epochvol.v1.UpdateTenantResponse
+	70, // 96: epochvol.v1.AdminService.DeleteTenant:output_type -> epochvol.v1.DeleteTenantResponse
+	52, // 97: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
+	54, // 98: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
+	56, // 99: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
+	58, // 100: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
+	74, // [74:101] is the sub-list for method output_type
+	47, // [47:74] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_epochvol_v1_admin_proto_init() }
@@ -6264,18 +6457,18 @@ func file_epochvol_v1_admin_proto_init() {
 	file_epochvol_v1_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	file_epochvol_v1_admin_proto_msgTypes[7].OneofWrappers = []any{}
 	file_epochvol_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[25].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[35].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[49].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[58].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[65].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[26].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[36].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[50].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[59].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[67].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_epochvol_v1_admin_proto_rawDesc), len(file_epochvol_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   73,
+			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,8 @@ func checkAttachment(client Client, target replication.Target, catalog *wire.Exp
 	cause := nbd.ErrHeld
 	if client.AttachmentID != 0 {
 		cause = nbd.ErrFenced
+	} else if volume.IsRestoring() {
+		return fmt.Errorf("%w: the restore of volume %s is incomplete", cause, volume.Name)
 	}
 	return fmt.Errorf("%w: volume %s is %s",
 		cause, volume.Name, epochvolv1.DescribeAttachments(volume.Attachments))

@@ -1,0 +1,78 @@
+package coordinator
+
+import (
+	"regexp"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A volume that a client fills from elsewhere has a restore source until the client reports the copy
+// complete and another region holds it. Until then, only the copying client can reach the content.
+
+var restoreSourcePattern = regexp.MustCompile(`^[[:graph:]]{1,128}$`)
+
+func listCreatedNames(request *epochvolv1.CreateVolumesRequest) []string {
+	if request.Restore != nil {
+		return []string{request.Restore.Name}
+	}
+	return request.Names
+}
+
+func validateRestore(request *epochvolv1.CreateVolumesRequest) error {
+	switch {
+	case request.Restore == nil:
+	case len(request.Names) > 0:
+		return createError(connect.CodeInvalidArgument, "the request has both names and restore")
+	case !restoreSourcePattern.MatchString(request.Restore.Source):
+		return createError(connect.CodeInvalidArgument,
+			"invalid source %.140q: it must be 1 to 128 printable ASCII characters without spaces", request.Restore.Source)
+	}
+	return nil
+}
+
+func createIncompleteRestoreError(volume *wire.VolumeRecord) error {
+	return createError(connect.CodeFailedPrecondition, "the restore of volume %s is incomplete", volume.Name)
+}
+
+// checkTargetRestored refuses a target of a snapshot or drill that has only partial volumes.
+func checkTargetRestored(record *wire.GroupRecord, target string) error {
+	volumes := selectTargetVolumes(record, target)
+	isComplete := func(volume *wire.VolumeRecord) bool { return !volume.IsRestoring() }
+	if len(volumes) == 0 || slices.ContainsFunc(volumes, isComplete) {
+		return nil
+	}
+	return createIncompleteRestoreError(volumes[0])
+}
+
+// completeRestore applies request.RestoreCompletion, if any, to volume of next, the new record of g.
+func (c *Coordinator) completeRestore(
+	request *epochvolv1.UpdateVolumeRequest, g *group, next *wire.GroupRecord, volume *wire.VolumeRecord,
+) (events []*wire.StoredEvent, _ error) {
+	completion, status := request.RestoreCompletion, c.getStatus(g, c.getTime())
+	switch {
+	case completion == nil:
+		return nil, nil
+	case completion.VolumeId != formatVolumeID(next, volume) || volume.IsDeleting():
+		return nil, createError(connect.CodeNotFound,
+			"volume %q with ID %q does not exist", volume.Name, completion.VolumeId)
+	case !volume.IsRestoring():
+		return nil, nil
+	case completion.Generation != volume.Generation:
+		return nil, createError(connect.CodeFailedPrecondition,
+			"volume %s has generation %d, and was copied in generation %d: copy it again",
+			volume.Name, volume.Generation, completion.Generation)
+	case status.GetConfirmed() < completion.LastSequence || !hasProvenRemoteCopy(status):
+		return nil, createError(connect.CodeUnavailable,
+			"no other region holds volume %s through sequence %d yet", volume.Name, completion.LastSequence)
+	}
+	volume.RestoreSource, next.Floor = "", max(next.Floor, g.floor)
+	if len(volume.Attachments) > 0 { // A concurrent copy must not overwrite what a user writes.
+		volume.Attachments, volume.AttachmentVersion = nil, next.Version+1
+		events = append(events, c.encodeAttachmentEvent(next, volume, c.callers[request]))
+	}
+	return events, nil
+}
