@@ -16,7 +16,7 @@ a fetch only once all of its groups were finished.
 | **Rounds: the witness pins its horizon, and the standby scans up to the pin** | Chosen. It is the code of a recovery's fetch, and a block that is overwritten within a round crosses the link once. |
 
 The prefetch stopped the owner's stream, and the stream ended the prefetch. Neither is needed: inserted versions commute with the stream,
-and a fetched record is dropped if the replica's end has moved. So the relay can also run beside a backfill that is much slower.
+and a fetched record is dropped if the replica's end has moved. So the relay can also take over from a backfill that is much slower.
 A backfill, the relay and a recovery's fetch now continue each other's cursor.
 
 ## The throttle

@@ -49,6 +49,16 @@ The steps of the first snapshot also sum every later pinned state at or below th
 
 ## What remains separate
 
-The relay and a recovery's fetch share `scanHole` and the hole's cursor with the backfill, so a seal keeps the progress. They keep their own queue, and `interim_fetch.go`, `hedge.go`, `witness_backfill.go`, `isSuppliedByOwner`, `isRelayEnding`, `StopRelayBesideBackfill` and `saveScanProgress` remain. A fetch combines partial sources, appends records above a horizon and orders unpinned ranges, whereas a backfill reads versions from complete copies. Merging them rewrites the path of every failover, and was not attempted. A slow catch-up can therefore still transfer blocks twice.
+The relay and a recovery's fetch share `scanHole` and the hole's cursor with the backfill, so a seal keeps the progress. The relay and the backfill [take turns](bugs/relay-repeats-backfill.md), which replaced `isRelayEnding` and `StopRelayBesideBackfill`. One job for all three was planned, and would have deleted the following. Each has a task that a list of chunks would not take over:
+
+| Code | Why it stays |
+|---|---|
+| `interim_fetch.go` | A fetch combines partial sources, and must read the last range first, so that a hole below it can close. A backfill reads only from complete copies |
+| `hedge.go` | A failover must not wait for a slow optional source. It switches after 100 ms, where a backfill can afford seconds |
+| `witness_backfill.go` | It transfers nothing. It decides which gaps of a witness are holes, and whether they fit |
+| `isSuppliedByOwner` | Something must choose between the owner's and the witness's link, and the writers' throttle needs the same answer |
+| `saveScanProgress` | A witness can offer a prefix of a hole. Chunks with fixed sequences would express that, but change the stored `Hole` |
+
+Merging them would rewrite the path of every failover, and was not attempted.
 
 A replacement node is still one of the owner's partners if any has room.

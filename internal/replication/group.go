@@ -43,8 +43,6 @@ type group struct {
 	mirrorCopy   mirrorCopy
 	transfer     *transfer.Group
 	witnessRelay witnessRelay
-	// relayWitness is the source of a standby's latest relay.
-	relayWitness *peer
 	size         sizeEstimate
 	growth       groupGrowth
 

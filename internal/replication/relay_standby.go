@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/epochvol/epochvol/internal/replication/transfer"
 	"github.com/epochvol/epochvol/internal/store"
@@ -52,9 +51,7 @@ func (g *group) acceptGroupOffer(witness *peer, fetch *wire.GroupFetch) *wire.Re
 	isSupplied := g.isSuppliedByOwner(witness)
 	switch {
 	case isSupplied && g.transfer.IsFetching():
-		if !g.transfer.StopRelayBesideBackfill() {
-			g.changeCount++ // Ends the relay. The backfill resumes at its cursor.
-		}
+		g.transfer.StopFetch()
 	case !isSupplied && hasSpace && store.Sequence(fetch.Fork) > completeEnd:
 		g.startRelay(witness, fetch)
 	}
@@ -76,7 +73,7 @@ func (g *group) acceptGroupOffer(witness *peer, fetch *wire.GroupFetch) *wire.Re
 }
 
 // isSuppliedByOwner reports whether the owner delivers what the standby lacks, so that a relay
-// from witness would only send it twice.
+// from witness would be no faster.
 func (g *group) isSuppliedByOwner(witness *peer) bool {
 	r, now := g.inbound.receiver, g.engine.getTime()
 	if !g.inbound.isFlowing || r.link.isClosed || !r.link.peer.isReachable(now) {
@@ -87,7 +84,7 @@ func (g *group) isSuppliedByOwner(witness *peer) bool {
 	}
 	// A backfill without a measurement has not been limited by its link.
 	ownerRate := cmp.Or(r.link.peer.source.GetBytesPerSecond(), math.MaxUint64)
-	// A relay repeats the backfill's requests, and may itself leave a backlog of targetBacklogTime.
+	// A relay pauses the backfill, and may itself leave a backlog of targetBacklogTime.
 	// It therefore starts only beside a backfill that has lasted longer, or that has stalled.
 	isBackfillShort := now-g.transfer.GetBackfillStartTime() < targetBacklogTime
 	if isBackfillShort && ownerRate >= minRelayBytesPerSecond && !g.transfer.IsFetching() {
@@ -98,19 +95,11 @@ func (g *group) isSuppliedByOwner(witness *peer) bool {
 	return ownerRate >= min(witnessRate, maxRate)/relayAdvantage
 }
 
-// isRelayEnding reports whether a relay runs that the witness's next offer will end.
-// A backfill that started now would request the same versions again.
-func (g *group) isRelayEnding(now time.Duration) bool {
-	return g.transfer.IsFetching() && g.transfer.IsRelayPending() &&
-		g.relayWitness.isReachable(now) && g.isSuppliedByOwner(g.relayWitness)
-}
-
 // startRelay queues a fetch of the offer, unless an earlier one is in progress. A seal ends it.
 func (g *group) startRelay(witness *peer, fetch *wire.GroupFetch) {
 	if g.transfer.IsRelayPending() {
 		return
 	}
-	g.relayWitness = witness
 	g.transfer.StartRelay(witness.source, fetch, func() bool {
 		return g.isUnsealedStandby(fetch.Epoch) && !g.isSuppliedByOwner(witness)
 	})

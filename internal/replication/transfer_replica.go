@@ -31,7 +31,6 @@ func (r transferReplica) ScheduleConfirmation()                   { r.scheduleCo
 func (r transferReplica) ScheduleMirrorCommit()                   { r.engine.scheduleMirrorCommit() }
 func (r transferReplica) StoreMirrorTail()                        { r.storeMirrorTail() }
 func (r transferReplica) GetMaxPieceBytes() int                   { return r.getMaxPieceBytes() }
-func (r transferReplica) IsRelayEnding(now time.Duration) bool    { return r.isRelayEnding(now) }
 func (r transferReplica) IsOwnerSuspected(now time.Duration) bool { return r.isOwnerSuspected(now) }
 func (r transferReplica) ListPins() []store.Sequence              { return r.listPins() }
 func (r transferReplica) HasDrill() bool                          { return r.hasDrill() }

@@ -37,11 +37,14 @@ The returned region is the witness of the test's other load, and gets that log w
 **Cost.** Behind an owner's link that is slow but not stalled, a faster witness helps up to 10 s later.
 
 **Not built.** The size of the remaining hole would be a better criterion than its age, but the estimate counts whole subtrees of a large index, so scattered changes inflate it.
-Pausing the backfill during a relay would remove the remaining duplicates, but a stalled witness would then stop a working backfill.
 
-**What remains.** A relay beside a longer or stalled backfill still requests the same blocks. If the witness's pin lies inside the hole, the relay splits the hole, and the backfill scans the rest from its beginning.
+**Fix, for long catch-ups.** The relay and the backfill take turns (`transfer/relay.go`). The next supplier waits up to 2 s for the replies in flight. The pause had been rejected because a stalled witness would stop a working backfill, so it ends after 2 s without a byte. The factor for the hole of 21 s fell from 1.50 to 1.63 to 1.00, in four seeds. The relay now always stops before its next request, so `isRelayEnding` and `StopRelayBesideBackfill` are gone.
+
+Wrong guess: that the 0.5 s of `isStalled` would do. The simulated network delivers whole messages, so a reply of 1.2 s counted as a stall, and the factor stayed at 1.44. The same trace showed that a fetch tripled its request after such a slow reply, if no tick had sampled it yet. It no longer does.
+
+**What remains.** A reply that outlasts those 2 s is requested from the other node too, which is the price of not waiting for it. If the witness's pin lies inside the hole, the relay splits the hole, and the backfill scans the rest from its beginning.
 The delayed relay can thus discard up to 10 s more progress than before. That needs a witness whose link is already measured, since the pin otherwise follows its horizon.
 
-**Tests.** `TestBackfillBelowItsRateLimitTransfersDataOnce`, `TestLongBackfillTransfersDataOnce` and `TestBackfillSkipsWhatAFasterRelayHasTransferred` cover the three changes in that order. The second one's check of the total is expected to fail.
+**Tests.** `TestBackfillBelowItsRateLimitTransfersDataOnce`, `TestLongBackfillTransfersDataOnce` and `TestBackfillSkipsWhatAFasterRelayHasTransferred` cover the three changes in that order. The second one also requires a total of at most 1.05.
 
 **Independent test.** In 50 catch-ups with trims, snapshots, restarts and link faults, every promoted copy matched the model. `TestBackfillSkipsWhatAFasterRelayHasTransferred` also passes with all three changes reverted, so it only guards against the cost of the first attempt.

@@ -2707,6 +2707,20 @@
     - file: internal/replication/transfer/scheduler.go
       old: "isAwaitedByFlushes: g.isAwaitedByFlushes(),"
       new: "isAwaitedByFlushes: false,"
+- name: backfill-beside-relay
+  rule: A backfill pauses while a relay supplies its hole
+  test: TestLongBackfillTransfersDataOnce
+  edits:
+    - file: internal/replication/transfer/backfill.go
+      old: " || g.isPausedForRelay()"
+      new: ""
+- name: backfill-ignores-copy-count
+  rule: The group with the fewest copies is repaired first
+  test: TestGroupWithTheFewestCopiesIsCopiedFirst
+  edits:
+    - file: internal/replication/transfer_sources.go
+      old: "\t\tcopies.FollowerCount++\n"
+      new: ""
 - name: backfills-unscheduled
   rule: A node orders its backfills
   test: TestRebuildCompletesAFewGroupsAtATime

@@ -9,7 +9,6 @@ import (
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/replication"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 const (
@@ -95,7 +94,7 @@ func TestLongBackfillTransfersDataOnce(t *testing.T) {
 		ownerFactor, witnessFactor := c.measureCatchUpTransfer(256<<20, slowCatchUpLinkBytesPerSecond, math.MaxInt)
 		// The end of the relay must not discard the backfill's replies.
 		c.requireSuccess(checkTransferFactor(ownerFactor))
-		knownissue.ExpectFailure(t, "A slow catch-up can transfer blocks twice", checkTransferFactor(ownerFactor+witnessFactor))
+		c.requireSuccess(checkTransferFactor(ownerFactor+witnessFactor))
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/vfs"
@@ -104,5 +105,31 @@ func TestLargeSynchronousGroupIsCopiedFirst(t *testing.T) {
 		c.restoreBackup(c.standby, vfs.NewMemory())
 		c.task.SleepFor(15 * time.Second)
 		c.requireSuccess(c.flushAtOwner())
+	})
+}
+
+// The group with one remote copy is the largest, so only its copy count gives it precedence.
+func TestGroupWithTheFewestCopiesIsCopiedFirst(t *testing.T) {
+	runScenario(t, 1, untilEnd, func(c *scenario) {
+		const twoCopyGroupCount = 8
+		oneCopyGroup := c.group
+		c.writeBlocks(0, 1, 2, 3, 4, 5, 6, 7)
+		c.callFaultPercent = 0
+		for _, name := range c.listVolumeNames("async", 50)[:twoCopyGroupCount] {
+			c.group = c.createGroup(&epochvolv1.CreateVolumesRequest{
+				Names: []string{name}, Region: regionNames[east], StandbyRegion: regionNames[north], RemoteCopies: 2,
+			})
+			c.connectToOwner()
+			c.writeBlocks(0, 1, 2, 3, 4, 5)
+		}
+		c.waitUntilRepaired()
+		c.task.SleepFor(2 * lossWindow)
+		// The group with one copy then takes 4 s, and all together 28 s.
+		c.group, c.backfillRate = oneCopyGroup, 2*store.BlockSizeBytes
+		c.restoreBackup(c.standby, vfs.NewMemory())
+		c.task.SleepFor(15 * time.Second)
+		if !c.hasWholeLog(c.standby) {
+			c.reportFailure("the standby has the ranges %v, expected all", c.standby.instance.getReplica(c.group).Ranges)
+		}
 	})
 }

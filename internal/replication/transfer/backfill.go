@@ -181,7 +181,7 @@ func (m *Manager) scheduleAdvance() {
 
 func (g *Group) canStartBackfill(now time.Duration) bool {
 	hasWork := g.findUnscannedHole() != nil || g.needsUnpinning()
-	return !g.backfill.isRunning && g.backfill.retryTime <= now && hasWork && !g.replica.IsRelayEnding(now)
+	return !g.backfill.isRunning && g.backfill.retryTime <= now && hasWork
 }
 
 // findUnscannedHole returns nil unless the owner's stream is flowing, since a scan needs the owner, and the store has space.
@@ -193,7 +193,7 @@ func (g *Group) findUnscannedHole() *wire.Hole {
 	if g.getRecord().FindFollower(g.manager.options.NodeName).GetAwaitedNode() != "" {
 		return nil // That node is expected to return with the older blocks.
 	}
-	if g.backfill.isDeferred {
+	if g.backfill.isDeferred || g.isPausedForRelay() {
 		return nil
 	}
 	return g.getHoles()[index]
@@ -202,7 +202,10 @@ func (g *Group) findUnscannedHole() *wire.Hole {
 func (g *Group) runBackfill(task *eventloop.Task) {
 	m := g.manager
 	g.backfill.isRunning = true
-	defer func() { g.backfill.isRunning = false }()
+	defer func() {
+		g.backfill.isRunning = false
+		g.fetch.backfillEnded.NotifyWaiters()
+	}()
 	var err error
 	if g.needsUnpinning() {
 		err = g.unpinAndTrim(task)

@@ -142,8 +142,7 @@ func (r *chunkReader) requestChunks(cursor store.Cursor) time.Duration {
 		maxBytes := limit.limitRequestBytes(window.getChunkBytes())
 		fitsWindow := window.usedBytes+maxBytes <= window.getSizeBytes() &&
 			m.backfill.bufferedBytes+maxBytes <= maxBufferedBytes
-		// Beside a relay, each further chunk in flight would be transferred twice.
-		if len(r.calls) > 0 && (!r.canChain || !fitsWindow || r.group.IsFetching()) {
+		if len(r.calls) > 0 && (!r.canChain || !fitsWindow) {
 			return retryInterval
 		}
 		if delay := limit.takeBytes(maxBytes, m.getTime()); delay > 0 {

@@ -33,6 +33,10 @@ type groupFetch struct {
 	isRunning bool
 	// isStopping means that it ends before its next request.
 	isStopping bool
+	// backfillPauseDeadline applies while relayJob is pending.
+	backfillPauseDeadline time.Duration
+	// backfillEnded is notified when a run of the group's backfill ends.
+	backfillEnded eventloop.Signal
 	// isAwaitingRecords means that it waits for a reply, which the source times out if it makes no progress.
 	isAwaitingRecords bool
 	// growth is the measurement of a recovery's fetch that was refused.
@@ -141,33 +145,6 @@ func (m *Manager) describeFetch(fetch *wire.GroupFetch, job *fetchJob) *wire.Gro
 	return &wire.GroupResult{Error: text, IsPending: true}
 }
 
-// StartRelay queues a fetch from witness, which runs only if isNeeded still holds at its turn.
-// It requires that no relay is pending.
-func (g *Group) StartRelay(witness *Source, fetch *wire.GroupFetch, isNeeded func() bool) {
-	g.fetch.relayJob = witness.addBackgroundFetch(func(task *eventloop.Task, queue *FetchQueue) error {
-		if g.fetch.isRunning || !isNeeded() {
-			return ErrReplicaChanged
-		}
-		err := g.fetchThroughFork(task, fetch, queue)
-		if err != nil {
-			g.manager.options.Logger.Debug("a relay ended early", "group", g.id, "error", err)
-		}
-		return err
-	})
-}
-
-// StopRelayBesideBackfill ends the running relay before its next request, and keeps the backfill's replies valid.
-// It returns false if the relay continues, because no backfill is running.
-func (g *Group) StopRelayBesideBackfill() bool {
-	if g.fetch.isRunning && g.backfill.isRunning {
-		g.fetch.isStopping = true
-	}
-	return g.fetch.isStopping
-}
-
-// IsRelayPending reports whether the fetch of StartRelay is queued or running.
-func (g *Group) IsRelayPending() bool { return g.fetch.relayJob.isPending() }
-
 // IsFetching reports whether a relay or a recovery's fetch is changing the replica.
 func (g *Group) IsFetching() bool { return g.fetch.isRunning }
 
@@ -249,6 +226,9 @@ func (g *Group) fetchRecords(task *eventloop.Task, node string, span store.Range
 			job.relayedRecords = nil
 			return records[:min(len(records), int(span.End-span.Start))], nil
 		}
+	}
+	if g.fetch.isStopping {
+		return nil, ErrReplicaChanged
 	}
 	g.fetch.isAwaitingRecords = true
 	result, err := g.awaitWholeReply(task, node, &wire.SourceRequest{

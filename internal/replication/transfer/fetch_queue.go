@@ -46,7 +46,8 @@ func (q *FetchQueue) getWindowBytes() int {
 	meter := &q.source.rate
 	windowBytes := int(float64(meter.getBytesPerSecond()) * fetchWindowTime.Seconds())
 	// Until the meter takes a sample, the window triples in each round trip, like TCP's slow start.
-	return min(max(windowBytes, minSourceBytes)+2*meter.getUnsampledBytes(), maxFetchBytes)
+	growthBytes := 2 * meter.getUnsampledBytes(q.source.manager.getTime())
+	return min(max(windowBytes, minSourceBytes)+growthBytes, maxFetchBytes)
 }
 
 func (q *FetchQueue) getMaxRunningCount() int {
@@ -74,16 +75,16 @@ func (q *FetchQueue) addJob(job *fetchJob) {
 	q.waiting = slices.Insert(q.waiting, index, job)
 }
 
-// addBackgroundFetch queues jobs in order of arrival. They recur, so small ones first would starve a large one.
-func (c *Source) addBackgroundFetch(runFetch func(*eventloop.Task, *FetchQueue) error) *fetchJob {
-	job := &fetchJob{rank: uint64(c.manager.getTime()), runFetch: runFetch}
-	c.backgroundFetches.addJob(job)
-	return job
+// createBackgroundFetch ranks jobs in order of arrival. They recur, so small ones first would
+// starve a large one.
+func (c *Source) createBackgroundFetch(runFetch func(*eventloop.Task, *FetchQueue) error) *fetchJob {
+	return &fetchJob{rank: uint64(c.manager.getTime()), runFetch: runFetch, source: c}
 }
 
 // RunBackgroundFetch queues runFetch with the relays from the peer, and returns its result.
 func (c *Source) RunBackgroundFetch(task *eventloop.Task, runFetch func(*eventloop.Task, *FetchQueue) error) error {
-	job := c.addBackgroundFetch(runFetch)
+	job := c.createBackgroundFetch(runFetch)
+	c.backgroundFetches.addJob(job)
 	for !job.isDone {
 		task.WaitUntil(c.manager.options.StateChanged, SourceTimeout, func() bool { return job.isDone })
 	}

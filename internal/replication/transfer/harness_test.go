@@ -224,7 +224,6 @@ func (*testNode) StoreMirrorTail()                     {}
 func (*testNode) GetCatchUpFreeBytes() int64           { return 0 }
 func (*testNode) HasDrill() bool                       { return false }
 func (*testNode) GetMaxPieceBytes() int                { return BackfillCommitBytes }
-func (*testNode) IsRelayEnding(time.Duration) bool     { return false }
 func (*testNode) IsOwnerSuspected(time.Duration) bool  { return false }
 
 func (n *testNode) GetScanHorizon(store.Sequence) store.Sequence { return n.GetState().Horizon }

@@ -100,8 +100,6 @@ type ReplicaWriter interface {
 	// MeasureEvictableBytes frees the overwritten blocks, and returns the data that the node drops as it fills up.
 	MeasureEvictableBytes(task *eventloop.Task) int64
 	CanStoreRecord(record *store.Record) bool
-	// IsRelayEnding reports whether a relay runs that the witness's next offer will end.
-	IsRelayEnding(now time.Duration) bool
 }
 
 // ReplicaReader is what a peer's request or a verification needs besides the store.

@@ -57,16 +57,19 @@ type rateMeter struct {
 
 func (m *rateMeter) addBytes(byteCount int) { m.pendingBytes += byteCount }
 
+func (m *rateMeter) hasLargeSample(now time.Duration) bool {
+	return now-m.pendingTime >= minSampleTime && m.pendingBytes >= minSourceBytes
+}
+
 // advanceTime is called periodically. isBusy means that a read is in progress.
 func (m *rateMeter) advanceTime(now time.Duration, isBusy bool) {
 	if now-m.sampleTime > rateLifetime {
 		m.recent, m.sustained = rateAverage{}, rateAverage{}
 	}
 	duration := now - m.pendingTime
-	isLarge := duration >= minSampleTime && m.pendingBytes >= minSourceBytes
 	switch {
 	case m.pendingTime == 0: // The first call has no interval.
-	case m.isSampling || isBusy && (isLarge || duration >= rateAverageTime):
+	case m.isSampling || isBusy && (m.hasLargeSample(now) || duration >= rateAverageTime):
 		m.recent.addSample(m.pendingBytes, duration, rateAverageTime)
 		m.sustained.addSample(m.pendingBytes, duration, sustainedAverageTime)
 		m.sampleTime, m.isSampling = now, isBusy
@@ -88,8 +91,8 @@ func (m *rateMeter) getSustainedBytesPerSecond() uint64 {
 }
 
 // getUnsampledBytes returns the bytes of a busy period that is still too short for a sample.
-func (m *rateMeter) getUnsampledBytes() int {
-	if m.isSampling {
+func (m *rateMeter) getUnsampledBytes(now time.Duration) int {
+	if m.isSampling || m.hasLargeSample(now) {
 		return 0
 	}
 	return m.pendingBytes

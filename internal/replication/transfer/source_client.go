@@ -115,8 +115,14 @@ func (c *Source) RunTick(now time.Duration) {
 }
 
 // isStalled reports whether a call has received nothing for the duration of a whole window.
-func (c *Source) isStalled(now time.Duration) bool {
-	return len(c.calls) > 0 && now-c.progressTime > fetchWindowTime
+func (c *Source) isStalled(now time.Duration) bool { return c.getStallTime(now) > fetchWindowTime }
+
+// getStallTime returns for how long the calls have received nothing, or 0 if there is no call.
+func (c *Source) getStallTime(now time.Duration) time.Duration {
+	if len(c.calls) == 0 {
+		return 0
+	}
+	return now - c.progressTime
 }
 
 // ResetIdleTime notes other traffic on the session. It does not extend the timeout of a call.

@@ -27,7 +27,7 @@ func TestTrimsCountInTheBacklogAndInTheRate(t *testing.T) {
 	if err != nil || backlogBytes < expectedBytes*0.9 || backlogBytes > expectedBytes*3 {
 		t.Errorf("backlogBytes=%d error=%v, expected an upper bound near %d", backlogBytes, err, expectedBytes)
 	}
-	if actual := standby.source.rate.getUnsampledBytes(); actual != expectedBytes {
+	if actual := standby.source.rate.getUnsampledBytes(standby.source.manager.getTime()); actual != expectedBytes {
 		t.Errorf("the rate has counted %d bytes, expected %d", actual, expectedBytes)
 	}
 }
