@@ -94,7 +94,7 @@ func TestLongBackfillTransfersDataOnce(t *testing.T) {
 		ownerFactor, witnessFactor := c.measureCatchUpTransfer(256<<20, slowCatchUpLinkBytesPerSecond, math.MaxInt)
 		// The end of the relay must not discard the backfill's replies.
 		c.requireSuccess(checkTransferFactor(ownerFactor))
-		c.requireSuccess(checkTransferFactor(ownerFactor+witnessFactor))
+		c.requireSuccess(checkTransferFactor(ownerFactor + witnessFactor))
 	})
 }
 
