@@ -423,3 +423,6 @@ A model that wrote none of these changes compared each with its earlier form.
 ## The order in which archive holders are wiped
 
 `wipeArchiveHolders` wipes the same two stores, but the group's owner last. If the other holder was the witness and the standby was down, the earlier order destroyed the owner's and the witness's stores within one recovery, which rightly needs a forced promotion. Which node held the second copy depended on the seed. This change has had no independent review.
+## A report that waits for its mirror
+
+`TestMirrorRepairsLostWriteAfterRebuildDelay` waited for a `complete` report while the old owner had restarted and its mirror was down. That answer is wrong if the owner's disk was restored, which only the mirror can tell. The test now waits for the same facts in the record: the whole list and its second copy. It also requires `open` until the mirror returns, and `complete` afterwards. This change has had no independent review.

@@ -15,7 +15,7 @@ import (
 
 // isReportComplete reports whether the old owner's list holds every lost write, and has been copied.
 func (c *Coordinator) isReportComplete(g *group, report *wire.FailoverReport) bool {
-	hasWholeList := report.IsComplete && c.findItemizationNote(g, report) == ""
+	hasWholeList := report.IsComplete && c.findItemizationNote(g, report) == "" && !report.AwaitsOldMirror()
 	return hasWholeList && !report.IsBackupPending && isPromotedCopyProven(report)
 }
 

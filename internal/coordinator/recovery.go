@@ -86,6 +86,7 @@ func (c *Coordinator) recoverGroups(task *eventloop.Task, recoveries []*recovery
 	for _, r := range listPending(recoveries) {
 		r.omitUnansweredWrites()
 	}
+	c.markFetchingCandidates(task, recoveries)
 	// A fetch can take seconds, so it delays only its own group. The groups without one are under nil.
 	var batches nodeBatches[*recovery]
 	for _, r := range recoveries {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/quorum"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -43,12 +44,46 @@ func (c *Coordinator) usesUncomparedCopy(r *recovery) bool {
 	if candidate == nil {
 		return false
 	}
-	// After a refusal for lack of space, an earlier attempt may have filled the witness from the standby.
-	hasOwnCopy := c.rankRemoteCopy(r, r.candidate) > 0 && len(r.group.spaceRefusals) == 0
+	hasOwnCopy := c.rankRemoteCopy(r, r.candidate) > 0
 	fetchesWholeCopy := candidate.Role == wire.Role_ROLE_WITNESS && !hasOwnCopy || r.candidate.getCompleteEnd() == 0
 	return slices.ContainsFunc(r.record.Followers, func(follower *wire.Follower) bool {
 		isUncompared := c.needsComparison(r.record, follower) || isReferenceCopy(r.record, follower)
 		return (follower == candidate || fetchesWholeCopy) && isUncompared
+	})
+}
+
+// markFetchingCandidates lists as unverified each remote candidate that is about to fetch its older
+// blocks from an uncompared copy, and ends that attempt. After the fetch, a later attempt or another
+// controller could not tell those blocks from the candidate's own.
+func (c *Coordinator) markFetchingCandidates(task *eventloop.Task, recoveries []*recovery) {
+	var transactions []quorum.Transaction
+	for _, r := range listPending(recoveries) {
+		if r.isPreview || !r.needsFetch() || !c.fetchesUncomparedCopy(r) {
+			continue
+		}
+		next := proto.CloneOf(r.record)
+		next.UnverifiedNodes = append(next.UnverifiedNodes, r.candidate.member.Node)
+		slices.Sort(next.UnverifiedNodes)
+		transactions = append(transactions, createGroupPut(next))
+		r.err = errConflict
+	}
+	if len(transactions) > 0 {
+		c.commitTransactions(task, transactions...)
+	}
+}
+
+// fetchesUncomparedCopy is false for a candidate that the record already lists as unverified.
+func (c *Coordinator) fetchesUncomparedCopy(r *recovery) bool {
+	if r.cause == causeMove && r.choice.intactOwner != nil {
+		return false // A move starts only to a complete standby, which fetches only the log's tail.
+	}
+	candidate := r.record.FindFollower(r.candidate.member.Node)
+	if candidate == nil || !isRemote(candidate) || isUnverified(r.record, candidate) || !c.usesUncomparedCopy(r) {
+		return false
+	}
+	return slices.ContainsFunc(r.record.Followers, func(source *wire.Follower) bool {
+		isSource := source != candidate && findReplica(r.replicas, source.Member) != nil
+		return isSource && (isReferenceCopy(r.record, source) || c.needsComparison(r.record, source))
 	})
 }
 

@@ -52,3 +52,15 @@ func (r *FailoverReport) ListMirrors() []*Member {
 func (r *FailoverReport) HasAbsentHolder(node string) bool {
 	return slices.ContainsFunc(r.AbsentHolders, func(source *Member) bool { return source.Node == node })
 }
+
+// AwaitsOldMirror reports whether the list is that of a restarted owner, and the old mirror has not
+// been asked since. That mirror may have the only evidence that the owner's disk was restored.
+func (r *FailoverReport) AwaitsOldMirror() bool {
+	if r.OwnerCut == nil || r.OwnerCut.StartPosition == nil || r.OldMirror == nil {
+		return false
+	}
+	if r.LostWriteCount == 0 {
+		return r.RetainsMirrorArchive
+	}
+	return r.HasAbsentHolder(r.OldMirror.Node) && !r.AbsentMirrorHasCopy
+}

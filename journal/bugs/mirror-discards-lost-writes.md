@@ -22,6 +22,8 @@
 
 A mirror that returns late may have the only evidence of the restore. The copy of the owner's list already keeps it as an absent holder. An empty list has no copy, so the mirror of a restarted owner with an empty list is retained until it answers or is drained. `TestMirrorsListReplacesShorterListOfRestoredOwner` covers both.
 
+The report still said `complete` during that wait, with the restored owner's shorter count. `AwaitsOldMirror` now keeps it `open`. A restart cannot be told from a restore, so this also delays correct lists until the mirror returns or is removed.
+
 **Not done.** The downtime of a holder does not count while its whole region is `failed`.
 
 **Tests.** In `test/simulation/archive_holder_test.go`: the three scenarios that use `listLostWritesThroughMirror`, and `TestDeadNodesCopyOfLostWritesIsReplaced`. All failed before the fix.

@@ -31,6 +31,8 @@
 
 A drain used to abandon the reference without a word. It now needs `--force`, which removes the reference in the group's own record. A drain that began before the failover therefore waits too. Its node keeps its role meanwhile: at first the drain replaced it, so it was never compared, and only `--force` ended the drain.
 
+**A witness that was filled from the standby.** A promoted witness fetches its older blocks from the uncompared standby. If an election followed the fetch, the next controller took them for the witness's own copy, and the report had no warning. Only the controller's memory had recorded the earlier attempt. The record now lists the candidate as unverified before the fetch, at the price of one more transaction and seal. `TestWitnessFilledFromUncomparedStandbyIsReportedAfterElection` covers it. The first version also listed the standby of a failback whose volume had no write yet, which ended the move and paused that volume twice.
+
 **Cost.** Between a failback and the mirror's comparison, a takeover waits for `node_timeout` and leaves the region.
 
 **Tests.** `test/simulation/uncompared_copies_test.go`. Four scenarios failed before the fix. `TestElectionDuringComparisonOfDivergentStandby` closes a gap in the tests, and passed before too. `report_comparison_test.go` covers the reports and generations.

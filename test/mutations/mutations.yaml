@@ -875,6 +875,20 @@
     - file: internal/coordinator/reference_copy.go
       old: "if !isForced {"
       new: "if false {"
+- name: report-ignores-absent-mirror
+  rule: The report of a restarted owner stays open until its mirror has answered
+  test: TestMirrorsListReplacesShorterListOfRestoredOwner
+  edits:
+    - file: internal/coordinator/admin_reports.go
+      old: " && !report.AwaitsOldMirror()"
+      new: ""
+- name: filled-witness-not-marked
+  rule: The record lists a candidate as unverified before it fetches from an uncompared copy
+  test: TestWitnessFilledFromUncomparedStandbyIsReportedAfterElection
+  edits:
+    - file: internal/coordinator/recovery.go
+      old: "c.markFetchingCandidates(task, recoveries)"
+      new: ""
 - name: uncompared-standby-protects
   rule: A volume is degraded until its returned standby has matched
   test: TestUncomparedStandbyIsDegraded

@@ -248,7 +248,11 @@ func TestMirrorsListReplacesShorterListOfRestoredOwner(t *testing.T) {
 					}
 					mirror.cutPower()
 					c.beginOutage(mirror, mirrorDelay)
-					c.task.SleepFor(mirrorDelay)
+					for endTime := c.now + mirrorDelay; c.now < endTime; c.task.SleepFor(5 * time.Second) {
+						if report := c.fetchReport(2); report.State != "open" {
+							c.reportFailure("the report is {%v} while the mirror is absent, expected an open one", report)
+						}
+					}
 					c.waitUntilTrue("two nodes have the mirror's list", func() bool {
 						report := c.group.record.FindReport(2)
 						return report.LostWriteCount == 2 && report.ArchiveBackup != nil

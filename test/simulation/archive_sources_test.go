@@ -49,10 +49,18 @@ func TestMirrorRepairsLostWriteAfterRebuildDelay(t *testing.T) {
 		mirror.cutPower()
 		c.beginOutage(mirror, untilEnd)
 		c.task.SleepFor(c.cluster.Timeouts.RebuildDelay)
-		c.waitUntilTrue("the report is complete", func() bool { return c.getFailover("first").State == "complete" })
+		c.waitUntilTrue("the list has a second copy", func() bool {
+			report := c.group.record.FindReport(2)
+			return report.IsComplete && report.ArchiveBackup != nil && !report.IsBackupPending
+		})
 		c.task.SleepFor(5 * time.Second)
+		// The old owner has restarted, and only the mirror can tell whether its disk was restored.
+		if state := c.getFailover("first").State; state != "open" {
+			c.reportFailure("the report is %s while the mirror is absent, expected open", state)
+		}
 		c.repairCluster()
 		c.waitUntilTrue("the mirror has freed its lost writes", func() bool { return len(mirror.instance.getReplica(c.group).Archives) == 0 })
+		c.waitUntilTrue("the report is complete", func() bool { return c.getFailover("first").State == "complete" })
 		c.restoreBackup(c.owner, vfs.NewMemory())
 		c.waitUntilRepaired()
 		c.requireIntactLostWrites()

@@ -6,9 +6,13 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/coordinator"
+	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -238,6 +242,41 @@ func TestFullWitnessIsNotReportedAsUncomparedForAbsentStandby(t *testing.T) {
 		c.requireFailoverTo(c.witness)
 		if report := c.fetchReport(c.group.record.Epoch); report.IsStandbyUncompared {
 			c.reportFailure("the report is {%v}, expected is_standby_uncompared=false", report)
+		}
+	})
+}
+
+func TestWitnessFilledFromUncomparedStandbyIsReportedAfterElection(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.callFaultPercent = 0
+		c.useLargeGroup(55)
+		c.loseRegionAfterMissedWrites(107, 20, func(volumes []*wire.VolumeRecord) {
+			c.applyToVolumes(c.group, nbd.CommandWrite, volumes[:1])
+		})
+		next := proto.CloneOf(c.group.record)
+		next.Version, next.Revision = next.Version+1, 0
+		next.RemoteCopies, next.UnverifiedNodes = 2, []string{c.standby.name}
+		change := quorum.Change{Key: quorum.GetGroupKey(next.Id), Value: wire.MarshalMessage(next)}
+		c.applyTransaction(c.quorum.leader, quorum.Transaction{Changes: []quorum.Change{change}})
+
+		// Only the first fetch reaches the witness, and the next controller finds that done.
+		isFetching := false
+		c.network.isCallLost = func(to *node, request *wire.NodeRequest) bool {
+			isLost := request.GetVerify() != nil || isFetching && request.GetSeal() != nil
+			isFetching = isFetching || to == c.witness && request.GetFetch() != nil
+			return isLost
+		}
+		c.blockSessions(func(from *endpoint) bool { return isFetching && from.lane == replication.LaneBulk })
+		c.waitUntilTrue("the witness fetches", func() bool { return isFetching })
+		c.task.SleepFor(200 * time.Millisecond)
+		c.electLeader(0)
+		c.blockSessions(nil)
+		c.task.SleepFor(10 * time.Second)
+		c.blockComparisons()
+		c.waitUntilTrue("the failover has ended", func() bool { return c.group.record.Epoch == 2 })
+		comparison := c.group.record.FindReport(2).CopyComparison
+		if !c.isOwnedBy(c.witness) || comparison != wire.CopyComparison_COPY_COMPARISON_PENDING {
+			c.reportFailure("owner=%s comparison=%s, expected the witness and a pending one", c.group.record.Owner.Node, comparison)
 		}
 	})
 }
