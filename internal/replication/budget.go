@@ -15,6 +15,8 @@ func (o *owner) isWithinLossWindow(sequence store.Sequence, now time.Duration) b
 	switch {
 	case o.getLag(now) >= flow.StallTimeout:
 		return false
+	case sequence <= o.confirmed && o.getReplyDelay(now) >= maxPacingDelay:
+		return true
 	case sequence > o.confirmed && !o.canEachFollowerStoreLog(now):
 		return false
 	case sequence > o.confirmed && (o.engine.isShuttingDown || isLargeRecord(&o.getEntry(sequence).record)):

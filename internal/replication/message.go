@@ -57,6 +57,8 @@ type Message struct {
 	pool.Counter
 	// SavedBytes is what compression removed from the message on the wire.
 	SavedBytes int
+	// arrivalTime is set for a log batch.
+	arrivalTime time.Duration
 	// header shares no memory with buffer, and is never recycled.
 	header  *wire.PeerMessage
 	buffer  *pool.Buffer

@@ -17,6 +17,8 @@ type receiver struct {
 	lastBatchTime time.Duration
 	// appliedBytes is the sent_bytes of the last applied batch.
 	appliedBytes uint64
+	// The arrival of the last applied batch, and of the last one that reply describes.
+	appliedArrivalTime, replyArrivalTime time.Duration
 	// savedBytes is the part of appliedBytes that compression has removed on the wire.
 	savedBytes uint64
 	// assemblingGroups may have a large record in inbound.partial.
@@ -58,6 +60,7 @@ type inboundStream struct {
 
 func (r *receiver) receiveBatch(message *Message) {
 	r.lastBatchTime = r.engine.getTime()
+	message.arrivalTime = r.lastBatchTime
 	r.held.pushBack(message)
 	if r.held.count == 1 {
 		r.applyHeldBatches()
@@ -92,7 +95,7 @@ func (r *receiver) applyHeldBatches() {
 		}
 		// A batch's weight differs from the size of its message, so the saving is proportional.
 		r.savedBytes += (logBatch.SentBytes - r.appliedBytes) * uint64(message.SavedBytes) / uint64(len(message.buffer.Data))
-		r.appliedBytes = logBatch.SentBytes
+		r.appliedBytes, r.appliedArrivalTime = logBatch.SentBytes, message.arrivalTime
 		r.link.peer.saveOwnerPosition(r.link.incarnation, message.header)
 		messages.ReleaseObject(message)
 		r.scheduleReply()
@@ -293,7 +296,7 @@ func (g *group) scheduleConfirmation() {
 
 // prepareReply describes the changed replicas. It is called just before the commit that makes them durable.
 func (r *receiver) prepareReply() {
-	r.isAwaitingCommit, r.pendingBytes = false, 0
+	r.isAwaitingCommit, r.pendingBytes, r.replyArrivalTime = false, 0, r.appliedArrivalTime
 	r.reply = wire.LogReply{
 		ReceivedBytes: r.appliedBytes, SavedBytes: r.savedBytes, Space: r.engine.describeSpace(),
 		Confirmations: r.reply.Confirmations[:0],
@@ -328,6 +331,9 @@ func (r *receiver) prepareReply() {
 }
 
 func (r *receiver) sendReply() {
+	if r.link.peer.isRemote() {
+		r.reply.HoldNanoseconds = int64(r.engine.getTime() - r.replyArrivalTime)
+	}
 	r.message.Kind, r.kind.LogReply = &r.kind, &r.reply
 	r.link.sendMessage(&r.message, nil)
 }

@@ -24,6 +24,8 @@ type sender struct {
 	overdue []*stream
 	// overdueAge was the lag of the first of them, or 0.
 	overdueAge time.Duration
+	// starved holds the writes of the groups that were starved at the last tick, oldest first.
+	starved []starvedWrite
 	// The state of the peer's region, as of the last tick.
 	regionBacklog     flow.RegionBacklog
 	regionShare       regionShare
@@ -95,6 +97,7 @@ func (s *sender) runTick(now time.Duration) {
 	s.flow.RecordIdleTime(s.getPath(), now)
 	s.peer.engine.resumeWaitingWrites()
 	s.collectOverdueStreams(now)
+	s.collectStarvedWrites(now)
 	s.hasStarvedWrite = s.getUnacknowledgedAge(now) >= flow.StallTimeout
 	s.skipConfirmedLog(now)
 	s.isYielding = s.link != nil && s.regionBacklog.ShouldYield(s.overdueAge)
@@ -219,9 +222,12 @@ func (s *sender) sendBatches(now time.Duration) {
 	if path.IsLocal && path.IsShared {
 		batchBytes = sharedMirrorBatchBytes
 	}
-	for s.ready.GetItemCount() > 0 && s.flow.CanSendOverdue(path, now) {
+	for s.ready.GetItemCount() > 0 && (len(s.starved) > 0 || s.flow.CanSendOverdue(path, now)) {
 		b := s.peer.engine.batch.resetBatch()
-		s.appendOverdueEntries(b, batchBytes)
+		if s.flow.CanSendOverdue(path, now) {
+			s.appendOverdueEntries(b, batchBytes)
+		}
+		s.appendStarvedEntries(b, batchBytes*3/4, now)
 		s.appendReadyEntries(b, batchBytes, now)
 		if b.weight == 0 {
 			break
@@ -257,6 +263,7 @@ func (s *sender) applyReply(reply *wire.LogReply) {
 	s.flow.RecordCompression(reply.SavedBytes)
 	if latency, isValid := s.flow.RecordConfirmation(reply.ReceivedBytes, s.getPath(), now); isValid {
 		s.hasFailed = false
+		s.flow.RecordHoldTime(time.Duration(reply.HoldNanoseconds))
 		if !s.peer.isRemote() {
 			e.metrics.MirrorDurations.addDuration(latency)
 		}

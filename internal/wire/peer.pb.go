@@ -1707,11 +1707,13 @@ type LogReply struct {
 	// The sent_bytes of the last batch that is applied and durable.
 	ReceivedBytes uint64 `protobuf:"varint,2,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
 	// The part of received_bytes that compression has removed on the wire.
-	SavedBytes    uint64          `protobuf:"varint,5,opt,name=saved_bytes,json=savedBytes,proto3" json:"saved_bytes,omitempty"`
-	HeldPrefixes  []*RecordPrefix `protobuf:"bytes,170,rep,name=held_prefixes,json=heldPrefixes,proto3" json:"held_prefixes,omitempty"`
-	Space         *FollowerSpace  `protobuf:"bytes,3,opt,name=space,proto3" json:"space,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SavedBytes   uint64          `protobuf:"varint,5,opt,name=saved_bytes,json=savedBytes,proto3" json:"saved_bytes,omitempty"`
+	HeldPrefixes []*RecordPrefix `protobuf:"bytes,170,rep,name=held_prefixes,json=heldPrefixes,proto3" json:"held_prefixes,omitempty"`
+	Space        *FollowerSpace  `protobuf:"bytes,3,opt,name=space,proto3" json:"space,omitempty"`
+	// The time from the arrival of the batch that ends at received_bytes until this reply.
+	HoldNanoseconds int64 `protobuf:"varint,6,opt,name=hold_nanoseconds,json=holdNanoseconds,proto3" json:"hold_nanoseconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LogReply) Reset() {
@@ -1784,6 +1786,13 @@ func (x *LogReply) GetSpace() *FollowerSpace {
 		return x.Space
 	}
 	return nil
+}
+
+func (x *LogReply) GetHoldNanoseconds() int64 {
+	if x != nil {
+		return x.HoldNanoseconds
+	}
+	return 0
 }
 
 // Reads from a replica that has adopted `epoch`.
@@ -2847,7 +2856,7 @@ const file_peer_proto_rawDesc = "" +
 	"sent_bytes\x18\x02 \x01(\x04R\tsentBytes\x12\x1c\n" +
 	"\tfragments\x18\x03 \x03(\x04R\tfragments\x12\x1c\n" +
 	"\tchecksums\x18\x04 \x03(\aR\tchecksums\x12\x18\n" +
-	"\aorigins\x18\x05 \x03(\x04R\aorigins\"\xae\x02\n" +
+	"\aorigins\x18\x05 \x03(\x04R\aorigins\"\xd9\x02\n" +
 	"\bLogReply\x12$\n" +
 	"\rconfirmations\x18\x01 \x03(\x04R\rconfirmations\x12=\n" +
 	"\tbackfills\x18\x04 \x03(\v2\x1f.epochvol.wire.BackfillProgressR\tbackfills\x12%\n" +
@@ -2855,7 +2864,8 @@ const file_peer_proto_rawDesc = "" +
 	"\vsaved_bytes\x18\x05 \x01(\x04R\n" +
 	"savedBytes\x12A\n" +
 	"\rheld_prefixes\x18\xaa\x01 \x03(\v2\x1b.epochvol.wire.RecordPrefixR\fheldPrefixes\x122\n" +
-	"\x05space\x18\x03 \x01(\v2\x1c.epochvol.wire.FollowerSpaceR\x05space\"\xf1\x04\n" +
+	"\x05space\x18\x03 \x01(\v2\x1c.epochvol.wire.FollowerSpaceR\x05space\x12)\n" +
+	"\x10hold_nanoseconds\x18\x06 \x01(\x03R\x0fholdNanoseconds\"\xf1\x04\n" +
 	"\rSourceRequest\x12%\n" +
 	"\x0erequest_number\x18\x01 \x01(\x04R\rrequestNumber\x12<\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1e.epochvol.wire.SourceOperationR\toperation\x12\x19\n" +

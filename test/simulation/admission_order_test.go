@@ -103,3 +103,34 @@ func TestFullLinkToDeadStandbyStopsNoVolumeWithAWitness(t *testing.T) {
 		}
 	})
 }
+
+// Each commit of a follower takes 0.7 s, so a link's window carries about one write in that time.
+func TestEveryVolumeProgressesBehindSlowFollowerDisks(t *testing.T) {
+	const volumeCount, queueDepth, loadTime, maxStallTime = 24, 2, 20 * time.Second, 5 * time.Second
+	runScenario(t, 1, 2*time.Minute, func(c *scenario) {
+		c.prepareLinks(fastBytesPerSecond)
+		var connections []*connection
+		for index := range volumeCount {
+			c.group = c.createGroup(&epochvolv1.CreateVolumesRequest{
+				Names: []string{fmt.Sprint("heavy", index)}, Region: regionNames[east], StandbyRegion: regionNames[north],
+			})
+			c.connectToOwner()
+			connections = append(connections, c.connection)
+		}
+		for _, n := range []*node{c.standby, c.witness} {
+			c.addDelayFor(&n.instance.diskDelay, 700*time.Millisecond, loadTime)
+		}
+		progressTimes := slices.Repeat([]time.Duration{c.now}, volumeCount)
+		for endTime := c.now + loadTime; c.now < endTime; c.task.SleepFor(20 * time.Millisecond) {
+			for index, writing := range connections {
+				for writing.pendingCount < queueDepth {
+					c.submitRequest(writing, nbd.Request{Command: nbd.CommandWrite, Length: maxVolumeBytes})
+					progressTimes[index] = c.now
+				}
+				if stallTime := c.now - progressTimes[index]; stallTime > maxStallTime {
+					c.reportFailure("volume %d has had no reply for %s, expected at most %s", index, stallTime, maxStallTime)
+				}
+			}
+		}
+	})
+}

@@ -28,6 +28,8 @@ type Link struct {
 	// queueDelay is a moving average as of sampleTime, and measuredWindowBytes is a decaying maximum.
 	queueDelay          time.Duration
 	measuredWindowBytes float64
+	// holdTime is a moving average of the part of queueDelay that a batch spends at the follower.
+	holdTime time.Duration
 	// roundTrip is Path.RoundTrip at sampleTime.
 	roundTrip          time.Duration
 	saturationDeadline time.Duration
@@ -141,6 +143,20 @@ func (l *Link) CanSendOverdue(path Path, now time.Duration) bool {
 	}
 	return l.CanSend(path, now) || l.GetInFlightBytes() < MinWindowBytes+budgetBytes
 }
+
+// CanSendStarved reports whether the link takes more of a write whose group is starved. If the
+// follower's disk causes most of the delay, the window carries little in each of its commits. The
+// write may then exceed the window. Beside an exposed write, the backlog stays in MinBudgetBytes.
+func (l *Link) CanSendStarved(path Path, now time.Duration) bool {
+	isFollowerSlow := l.holdTime > max(QueueTime, l.queueDelay/2)
+	if isFollowerSlow && (l.region.load.ExposedBytes == 0 || l.region.getBacklogBytes() < MinBudgetBytes) {
+		return l.inFlightBytes < l.GetWindowBytes(path)+maxShortLogBytes
+	}
+	return l.CanSend(path, now) && l.CanSendUnacknowledged(now)
+}
+
+// RecordHoldTime notes for how long the follower had the last batch before it confirmed that.
+func (l *Link) RecordHoldTime(holdTime time.Duration) { l.holdTime += (holdTime - l.holdTime) / 4 }
 
 // RecordQueue notes whether log still waits after the sender has sent what the link takes.
 // A short break does not end the queue, since a client may write only after its last reply.
