@@ -3419,7 +3419,9 @@ type GetStatusResponse struct {
 	// Every configured controller, as the active one observes it.
 	Controllers []*Controller `protobuf:"bytes,22,rep,name=controllers,proto3" json:"controllers,omitempty"`
 	// The latest 10 of lag_breach_count, newest first.
-	LagBreaches   []*LagBreach `protobuf:"bytes,23,rep,name=lag_breaches,json=lagBreaches,proto3" json:"lag_breaches,omitempty"`
+	LagBreaches []*LagBreach `protobuf:"bytes,23,rep,name=lag_breaches,json=lagBreaches,proto3" json:"lag_breaches,omitempty"`
+	// Changes of the configuration that would make the cluster faster. None indicates a fault.
+	Advice        []string `protobuf:"bytes,250,rep,name=advice,proto3" json:"advice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3597,6 +3599,13 @@ func (x *GetStatusResponse) GetControllers() []*Controller {
 func (x *GetStatusResponse) GetLagBreaches() []*LagBreach {
 	if x != nil {
 		return x.LagBreaches
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetAdvice() []string {
+	if x != nil {
+		return x.Advice
 	}
 	return nil
 }
@@ -6005,7 +6014,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x05is_up\x18\x03 \x01(\bR\x04isUp\x121\n" +
 	"\x12round_trip_seconds\x18\x04 \x01(\x01H\x00R\x10roundTripSeconds\x88\x01\x01B\x15\n" +
 	"\x13_round_trip_seconds\"\x12\n" +
-	"\x10GetStatusRequest\"\x8f\n" +
+	"\x10GetStatusRequest\"\xa8\n" +
 	"\n" +
 	"\x11GetStatusResponse\x12+\n" +
 	"\x11active_controller\x18\x01 \x01(\tR\x10activeController\x12-\n" +
@@ -6029,7 +6038,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x0fbusiest_volumes\x18\x14 \x03(\v2\x1b.epochvol.v1.VolumeActivityR\x0ebusiestVolumes\x12D\n" +
 	"\x0fslowest_volumes\x18\x15 \x03(\v2\x1b.epochvol.v1.VolumeActivityR\x0eslowestVolumes\x129\n" +
 	"\vcontrollers\x18\x16 \x03(\v2\x17.epochvol.v1.ControllerR\vcontrollers\x129\n" +
-	"\flag_breaches\x18\x17 \x03(\v2\x16.epochvol.v1.LagBreachR\vlagBreaches\x1aC\n" +
+	"\flag_breaches\x18\x17 \x03(\v2\x16.epochvol.v1.LagBreachR\vlagBreaches\x12\x17\n" +
+	"\x06advice\x18\xfa\x01 \x03(\tR\x06advice\x1aC\n" +
 	"\x15ProtectionCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aA\n" +
