@@ -3861,3 +3861,10 @@
     - file: internal/csi/restore.go
       old: "err != nil || len(snapshots) > 0 {"
       new: "err != nil || len(snapshots) >= 0 {"
+- name: starved-write-keeps-its-turn
+  rule: A starved group's first write is sent ahead of the fair turns
+  test: TestEveryVolumeProgressesBehindSlowFollowerDisks
+  edits:
+    - file: internal/replication/sender.go
+      old: "\ts.collectStarvedWrites(now)\n"
+      new: ""
