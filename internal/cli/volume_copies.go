@@ -13,7 +13,7 @@ import (
 // addLocalCopiesFlag adds --local-copies. Without the flag, localCopies stays 0.
 func addLocalCopiesFlag(command *cobra.Command, localCopies *uint32) {
 	addCopyCountFlag(command, localCopies, "local-copies",
-		"keep `N` full copies in the home region: 1, or 2 with the mirror's (default 2)")
+		"keep `N` full copies in the owner's region: 1, or 2 with the mirror's (default 2)")
 }
 
 // addRemoteCopiesFlag adds --remote-copies. Without the flag, remoteCopies stays 0.

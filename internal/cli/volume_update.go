@@ -34,7 +34,7 @@ func newVolumeUpdateCommand(app *application) *cobra.Command {
 	app.addRegionFlag(command, &request.StandbyRegion, "standby", "new standby region, to which the volume is copied")
 	tenant := flags.String("tenant", "", `new tenant, or "" for none; the old tenant's connections are closed`)
 	addLocalCopiesFlag(command, &request.LocalCopies)
-	flags.Lookup("local-copies").Usage = "keep `N` full copies in the home region: 1, or 2 with the mirror's"
+	flags.Lookup("local-copies").Usage = "keep `N` full copies in the owner's region: 1, or 2 with the mirror's"
 	addRemoteCopiesFlag(command, &request.RemoteCopies)
 	flags.BoolVar(&request.IsWholeGroup, "whole-group", false, "change every volume of the volume's consistency group")
 	limits, wait := addLimitFlags(command, true), addWaitFlags(command)
@@ -101,7 +101,7 @@ func (a *application) waitForUpdate(ctx context.Context, admin *client.Client, w
 	}
 	for _, volume := range volumes {
 		if request.LocalCopies > 1 && !volume.GetIsMirrorComplete() {
-			a.printWarnings([]string{volume.GetName() + " gets its second copy once it has a mirror in its home region"})
+			a.printWarnings([]string{volume.GetName() + " gets its second copy once it has a mirror"})
 		}
 		if request.StandbyRegion != "" && request.StandbyRegion != volume.GetChosenStandbyRegion() {
 			return fmt.Errorf("another update has changed the standby region of volume %s to %s",

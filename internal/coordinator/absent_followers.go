@@ -17,7 +17,8 @@ const absenceCheckpointCount = 10
 
 func hasUncountedMirrorCopy(record *wire.GroupRecord) bool {
 	return slices.ContainsFunc(record.GetFollowers(), func(follower *wire.Follower) bool {
-		return follower.HoldsCopy && follower.State != wire.FollowerState_FOLLOWER_STATE_COUNTED
+		isLocalCopy := follower.HoldsCopy && follower.Member.Region == record.Owner.Region
+		return isLocalCopy && follower.State != wire.FollowerState_FOLLOWER_STATE_COUNTED
 	})
 }
 

@@ -41,7 +41,7 @@ func (r *GroupRecord) FindLearner(role Role) *Follower {
 	})
 }
 
-// DefaultLocalCopies is the number of full copies in the home region: the owner's and the mirror's.
+// DefaultLocalCopies is the number of full copies in the owner's region: its own and the mirror's.
 const DefaultLocalCopies = 2
 
 // CountLocalCopies returns LocalCopies, with its default.
@@ -50,9 +50,7 @@ func (r *GroupRecord) CountLocalCopies() uint32 {
 }
 
 // NeedsMirrorCopy reports whether the group's mirror is to get a full copy where there is room.
-func (r *GroupRecord) NeedsMirrorCopy() bool {
-	return r.CountLocalCopies() > 1 && r.Owner.Region == r.HomeRegion
-}
+func (r *GroupRecord) NeedsMirrorCopy() bool { return r.CountLocalCopies() > 1 }
 
 // GetTargetStandbyRegion returns the region in which the standby belongs now: the chosen one, or
 // the home region while the owner is in the chosen one. The result is empty if no region is chosen,

@@ -85,6 +85,21 @@ func (c *reuseScenario) requireCatchUpOnly(returned ...*node) {
 	}
 }
 
+// acceptMirrorCopies excludes from later counts one copy of both volumes, for their mirrors in region.
+func (c *reuseScenario) acceptMirrorCopies(region int) {
+	const firstVolumeBlockCount = 2
+	blockCount := 0
+	for _, n := range c.nodes {
+		if n.region == region {
+			blockCount += c.countBackfilledBlocks(n)
+			c.initialBytes[n.instance] = n.instance.engine.GetMetrics().BackfilledBytes
+		}
+	}
+	if limit := reusedBlockCount + firstVolumeBlockCount; blockCount > limit {
+		c.reportFailure("region %s backfilled %d blocks, expected at most %d", regionNames[region], blockCount, limit)
+	}
+}
+
 func (c *reuseScenario) hasCompleteCopy(n *node) bool {
 	return n.instance != nil && len(c.getRanges(n)) == 1 &&
 		c.getRanges(n)[0].End >= reusedBlockCount+2*changedBlockCount
@@ -230,6 +245,7 @@ func TestFailbackReusesFormerMirror(t *testing.T) {
 		c.changeBlocks()
 		c.task.SleepFor(time.Minute)
 		c.waitUntilRepaired()
+		c.acceptMirrorCopies(north)
 		request := &epochvolv1.MoveVolumesRequest{Names: []string{"second"}, TargetRegion: regionNames[east]}
 		c.requireSuccess(c.moveVolumes(c.task, request))
 		c.waitUntilCounted(c.mirror, wire.Role_ROLE_MIRROR)

@@ -11,6 +11,7 @@ import (
 func TestFailbackCancelsReturnToAnotherRegion(t *testing.T) {
 	runScenario(t, 2, 10*time.Second, func(c *scenario) {
 		c.callFaultPercent = 0
+		c.commitLocalCopies(1) // A full mirror would keep the volume in its region.
 		requireCommand(c, (*coordinator.Coordinator).MoveVolumes, &epochvolv1.MoveVolumesRequest{Names: []string{"first"}})
 		c.waitUntilRepaired()
 		c.waitUntilTrue("the mirror is synchronized", func() bool { return c.getListedVolume().GetIsMirrorSynchronized() })

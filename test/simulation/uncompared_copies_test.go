@@ -165,6 +165,7 @@ func TestElectionDuringComparisonOfDivergentStandby(t *testing.T) {
 // failOverWithoutFormerOwner promotes the divergent standby. East returns once canReturn is true,
 // but the former owner stays down until another node is a complete standby.
 func (c *scenario) failOverWithoutFormerOwner(canReturn func() bool) {
+	c.divergentCopyNodes = append(c.divergentCopyNodes, c.findOtherNodeInRegion(c.standby)) // The next mirror.
 	c.failOverToDivergentStandby(func() { c.cutRegionPower(east, untilEnd) })
 	c.waitUntilTrue("east can return", canReturn)
 	c.endAllFaults()
@@ -257,6 +258,20 @@ func TestStandbyTakeoverKeepsTheReferenceCopyOfAnAbsentNode(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The mirror was filled from the divergent owner, so its match with that owner proves nothing.
+func TestMirrorOfUncomparedOwnerKeepsTheReferenceCopyAfterItsPromotion(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.divergentCopyNodes = slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n == c.owner })
+		c.failOverToDivergentStandby(func() { c.cutRegionPower(east, untilEnd) })
+		mirror := c.waitUntilMirrorComplete()
+		c.stopNode(c.standby)
+		if c.waitUntilEpoch(3); !c.isOwnedBy(mirror) {
+			c.reportFailure("expected %s as the owner: %s", mirror.name, describeRecord(c.group.record))
+		}
+		c.requireRepairFromReferenceCopy()
+	})
 }
 
 func TestRegionFailoverKeepsTheReferenceCopyOfAnAbsentNode(t *testing.T) {

@@ -24,7 +24,7 @@ type Policy struct {
 	HasMirror bool
 	// MirrorContent is what the mirror should hold in the owner's present region.
 	MirrorContent replicaset.Content
-	// MirrorCopyRegion is the region in which the copies of retired mirrors are kept, or empty.
+	// MirrorCopyRegion keeps the copies of its retired mirrors for the group's return, or is empty.
 	MirrorCopyRegion string
 	// WitnessContent is Full for a group with two remote copies.
 	WitnessContent replicaset.Content

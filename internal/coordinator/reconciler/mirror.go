@@ -146,7 +146,8 @@ func (p *planner) listReusableMirrors(slot Slot) (names []string) {
 }
 
 func (p *planner) isMirrorReusable(r *replicaset.Replica, slot Slot) bool {
-	return r.Role == replicaset.Mirror && r.Region == p.Policy.MirrorCopyRegion && p.canReplaceMirror(r, slot)
+	isLocal := r.Region == p.Owner.Region && p.Policy.MirrorContent == replicaset.Full
+	return r.Role == replicaset.Mirror && (isLocal || r.Region == p.Policy.MirrorCopyRegion) && p.canReplaceMirror(r, slot)
 }
 
 // canReplaceMirror reports whether r is a copy outside slot that its node can keep, and that the
@@ -157,7 +158,7 @@ func (p *planner) canReplaceMirror(r *replicaset.Replica, slot Slot) bool {
 		return false
 	}
 	node := p.cluster.GetNode(r.Node)
-	isRedundant := p.isMirrorSufficient(slot) && p.Policy.MirrorContent == replicaset.Full
+	isRedundant := r.Region == p.Owner.Region && p.isMirrorSufficient(slot) && p.Policy.MirrorContent == replicaset.Full
 	return !isRedundant && !node.IsLeaving && !node.IsEvictingMirrors
 }
 
@@ -183,8 +184,9 @@ func (p *planner) chooseMirrorContent(slot Slot) replicaset.Content {
 }
 
 // isAwaitingMirrorCopy reports whether an uncounted mirror has had a copy for less than
-// rebuild_delay.
+// rebuild_delay. A group without a remote copy waits only for one that is catching up.
 func (p *planner) isAwaitingMirrorCopy(slot Slot) bool {
-	hasCopy := slot.Replacement != nil || len(p.listReusableMirrors(slot)) > 0
+	isLocalCopy := func(r *replicaset.Replica) bool { return r.Region == p.Owner.Region && p.isMirrorReusable(r, slot) }
+	hasCopy := slot.Replacement != nil || p.Replicas.FindLast(isLocalCopy) != nil && !p.lacksRemoteCopy()
 	return hasCopy && p.MirrorAbsence < p.Policy.RebuildDelay
 }

@@ -92,7 +92,7 @@ func (p *planner) chooseStandbyInWitnessRegion(t remoteTarget) *replicaset.Assig
 	if !node.isUp() || node.RegionState != RegionActive || node.IsFull {
 		return nil
 	}
-	isOverdue := p.IsStandbyOverdue && !p.canRebuildInRegion(t)
+	isOverdue := p.IsStandbyOverdue && !p.canRebuildInRegion(t) && !p.isMirrorCopyUrgent()
 	if !isOverdue && p.Policy.MoveRegion != node.Region && !p.canRevertMove(t) && !p.canReturnStandby(t) {
 		return nil
 	}

@@ -117,6 +117,10 @@ func TestStandbyRegionTransitions(t *testing.T) {
 			f.Policy.MoveRegion, f.getReplica("north-1").Progress.IsComplete = "west", true
 			f.failRegion("west")
 		}, []string{"reassign north-1 standby, suspend west-1"}},
+		{"overdue while the mirror receives the second copy", func(f *fixture) {
+			f.failRegion("west")
+			f.IsStandbyOverdue, f.IsDegraded, f.getReplica("east-2").Progress.IsComplete = true, true, false
+		}, []string{"wait"}},
 		{"chosen region", func(f *fixture) { f.Policy.StandbyRegion = "north" }, []string{exchange, "steady"}},
 		{"chosen region awaits the substitute's copy", func(f *fixture) {
 			f.Policy.StandbyRegion, f.getReplica("west-1").Progress.IsComplete = "north", false
@@ -264,6 +268,11 @@ func TestMirrorTransitions(t *testing.T) {
 			f.stopNode("east-2", NodeExpired)
 			f.MirrorAbsence = f.Policy.RebuildDelay
 		}, []string{"reassign east-3 full-mirror", "remove east-2", "steady"}},
+		{"absence without a remote copy", func(f *fixture) {
+			retireMirror(f)
+			f.stopNode("east-2", NodeDown)
+			f.failRegion("west")
+		}, []string{"reassign east-3 full-mirror"}},
 		{"lost store", func(f *fixture) { f.replaceDisk("east-2") }, []string{
 			"remove east-2, add-counted east-2 full-mirror", "steady",
 		}},

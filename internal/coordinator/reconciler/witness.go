@@ -98,7 +98,7 @@ func (p *planner) chooseWitnessCopyNode(t remoteTarget) string {
 		}
 	}
 	switch {
-	case !p.IsMeasured:
+	case !p.IsMeasured || p.isMirrorCopyUrgent():
 		return ""
 	case !witness.IsLeaving && p.cluster.CanStoreCopy(witness.Node, replicaset.Witness):
 		return witness.Node

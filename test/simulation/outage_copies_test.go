@@ -1,0 +1,20 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/vfs"
+)
+
+// Scenarios of a group's full copies while a region is down.
+
+func TestFailedOverVolumeSurvivesLossOfItsOwnersDisk(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.failOverAndWrite()
+		mirror := c.waitUntilMirrorComplete()
+		c.restoreBackup(c.standby, vfs.NewMemory())
+		c.requireWritableOn(mirror, maxPromotionTime)
+		c.requireAnswer(c.connection)
+	})
+}
