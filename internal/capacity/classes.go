@@ -7,26 +7,47 @@ type Class int
 
 // The classes, in ascending order.
 const (
-	// ClassMirrorCopy is a mirror's full copy. Its node drops it at its limit.
-	ClassMirrorCopy Class = iota
-	// ClassOptionalCopy is a rebuilt standby whose data the former one still holds. It is dropped too.
-	ClassOptionalCopy
-	// ClassFirstCopy is the backfill of a standby that starts empty.
-	ClassFirstCopy
+	// ClassFurtherCopy is a copy without which its group keeps two, one of them remote. It takes only
+	// free space, and is evicted for every other class.
+	ClassFurtherCopy Class = iota
+	// ClassRemoteCopy is a group's first reachable copy outside its owner's region.
+	ClassRemoteCopy
+	// ClassSecondCopy is the mirror's copy of a group that has no reachable remote copy.
+	ClassSecondCopy
 	// ClassWitness is the log that a witness holds for an absent standby.
 	ClassWitness
 	// ClassStandby is the log and the catch-up of a standby.
 	ClassStandby
 	// ClassOwner is the writes to the node's own volumes.
 	ClassOwner
+	// ClassAdmittedLog is writes that have a sequence, and that no other node can store.
+	ClassAdmittedLog
 	// ClassCount is the number of classes.
 	ClassCount
 )
 
-// Usage is one measurement of a store. StandbyBytes includes first copies and optional copies.
+// GetFetchClass returns the class of a recovery's fetch that may fill its node to maxFill.
+func GetFetchClass(maxFill Percent) Class {
+	switch {
+	case maxFill <= CopyLimit:
+		return ClassSecondCopy
+	case maxFill <= OwnerLimit:
+		return ClassOwner
+	}
+	return ClassAdmittedLog
+}
+
+// Usage is one measurement of a store.
 type Usage struct {
-	UsableBytes                            uint64
+	UsableBytes uint64
+	// UnappliedBytes are the mutations that LiveBytes does not reflect yet.
+	LiveBytes, UnappliedBytes uint64
+	// These are parts of LiveBytes. StandbyBytes includes every remote copy.
 	OwnerBytes, StandbyBytes, WitnessBytes uint64
+	// FurtherCopyBytes is the part of LiveBytes that has ClassFurtherCopy.
+	FurtherCopyBytes uint64
+	// LastResortBytes is the other copies that the node can evict. It does so for no new copy.
+	LastResortBytes uint64
 }
 
 // GetLimitBytes returns the live bytes of the whole store at which class may add no more.
@@ -34,23 +55,49 @@ func (u Usage) GetLimitBytes(class Class) uint64 {
 	reserveBytes := FollowerReserve.GetBytes(u.UsableBytes)
 	maxBytes := OwnerLimit.GetBytes(u.UsableBytes)
 	switch class {
-	case ClassMirrorCopy:
-		return MirrorCopyLimit.GetBytes(u.UsableBytes)
-	case ClassOptionalCopy:
-		return OptionalCopyLimit.GetBytes(u.UsableBytes)
-	case ClassFirstCopy:
-		return CopyLimit.GetBytes(u.UsableBytes)
+	case ClassFurtherCopy, ClassRemoteCopy, ClassSecondCopy:
+		return GrowthLimit.GetBytes(u.UsableBytes)
 	case ClassWitness:
-		limitBytes := max(CopyLimit.GetBytes(u.UsableBytes), u.OwnerBytes+u.StandbyBytes+reserveBytes)
+		limitBytes := max(GrowthLimit.GetBytes(u.UsableBytes), u.OwnerBytes+u.StandbyBytes+reserveBytes)
 		return min(limitBytes, u.GetLimitBytes(ClassStandby))
 	case ClassStandby:
 		return min(max(FollowerLimit.GetBytes(u.UsableBytes), u.OwnerBytes+reserveBytes), maxBytes)
 	case ClassOwner:
 		unusedReserveBytes := reserveBytes - min(reserveBytes, u.StandbyBytes+u.WitnessBytes)
 		return maxBytes - unusedReserveBytes
+	case ClassAdmittedLog:
+		return u.UsableBytes
 	default:
 		panic(fmt.Sprintf("capacity: class=%d is not below %d", class, ClassCount))
 	}
+}
+
+// getReservationLimitBytes returns the live bytes that a reservation of class may plan to reach.
+// For a new copy that is the fill at which evictions start. The controller plans for a lower one.
+func (u Usage) getReservationLimitBytes(class Class) uint64 {
+	switch class {
+	case ClassFurtherCopy, ClassSecondCopy:
+		// A second copy becomes evictable only once its group has a remote copy. If second copies
+		// could take the last space of two regions, neither region could start one.
+		return CopyLimit.GetBytes(u.UsableBytes)
+	case ClassRemoteCopy:
+		return RefusalLimit.GetBytes(u.UsableBytes)
+	case ClassOwner:
+		return OwnerLimit.GetBytes(u.UsableBytes)
+	}
+	return u.GetLimitBytes(class)
+}
+
+// getRetainedBytes returns the live bytes that the node would not evict for class.
+func (u Usage) getRetainedBytes(class Class) uint64 {
+	var evictableBytes uint64
+	if class > ClassFurtherCopy {
+		evictableBytes += u.FurtherCopyBytes
+	}
+	if class > ClassSecondCopy {
+		evictableBytes += u.LastResortBytes
+	}
+	return u.LiveBytes - min(u.LiveBytes, evictableBytes)
 }
 
 // GetFreeBytes returns what class may add to a store that holds liveBytes.
@@ -62,5 +109,5 @@ func (u Usage) GetFreeBytes(class Class, liveBytes uint64) uint64 {
 // DependsOnClasses reports whether a limit can depend on how liveBytes divide among the classes.
 // Until then a caller may count them all as OwnerBytes.
 func DependsOnClasses(liveBytes, usableBytes uint64) bool {
-	return liveBytes > (CopyLimit - FollowerReserve).GetBytes(usableBytes)
+	return liveBytes > (GrowthLimit - FollowerReserve).GetBytes(usableBytes)
 }

@@ -12,6 +12,8 @@ const (
 	growthWindow Percent = 10
 	// minGrowthReserve applies to a class whose limit is not above GrowthLimit.
 	minGrowthReserve Percent = 1
+	// RefusalLimit is the lowest fill at which a write can be refused.
+	RefusalLimit = GrowthLimit - minGrowthReserve
 	// groupWeight is the part of the reserve in which a tenant's groups are told apart.
 	groupWeight = 1.0 / 8
 )
@@ -35,7 +37,7 @@ func CombineGrowthShares(tenantShare, groupShare float64) float64 {
 
 // IsInGrowthReserve reports whether any class can have reached its growth reserve at liveBytes.
 func IsInGrowthReserve(liveBytes, usableBytes uint64) bool {
-	return liveBytes > (GrowthLimit - minGrowthReserve).GetBytes(usableBytes)
+	return liveBytes > RefusalLimit.GetBytes(usableBytes)
 }
 
 // GetGrowthLimitBytes returns the live bytes up to which a writer with share may add new blocks.

@@ -1,5 +1,5 @@
-// Package capacity defines every fill threshold of a node's store, and how much of the store each
-// class of replica may use. It has no state and does no I/O.
+// Package capacity allocates the space of a node's store. It defines every fill threshold, the classes
+// of data, and the Allocator from which each copy reserves its space. It does no I/O.
 package capacity
 
 // Percent is a part of a byte count. A threshold is a part of a store's usable bytes.
@@ -9,46 +9,39 @@ type Percent uint64
 // Garbage collection needs the rest.
 const Usable Percent = 85
 
-// The thresholds, in ascending order.
+// The thresholds, in ascending order. From FurtherCopyLimit on, each is one levelStep above the last.
 const (
 	// PlacementLimit is the fill up to which a node takes any new replica.
 	PlacementLimit Percent = 70
-	// MirrorCopyRestartLimit replaces MirrorCopyStartLimit on a node that has recently dropped a copy.
-	// Overwritten blocks alone cannot take a node from here to MirrorCopyLimit.
-	MirrorCopyRestartLimit Percent = 84
-	// MirrorCopyStartLimit is the fill that a mirror's full copy may be planned to reach. It is 72% of
-	// the capacity, so it covers a store that is 70% full and counts some overwritten blocks as live.
-	MirrorCopyStartLimit Percent = 85
-	// WarningAlert is the threshold of the alert EpochvolStoreFilling.
-	WarningAlert Percent = 86
-	// MirrorCopyLimit is the fill above which a node drops mirrors' full copies. It is below every
-	// limit of another class of replica.
-	MirrorCopyLimit Percent = 87
-	// UrgentRebalancing is the fill, without mirrors' copies, from which witnesses and owners leave a
-	// node too. The node has dropped all those copies by then.
-	UrgentRebalancing = MirrorCopyLimit
-	// CopyStartLimit is the fill that a copy may be planned to reach if no node is within its
-	// placement limit.
-	CopyStartLimit Percent = 88
-	// OptionalCopyLimit is the fill at which a node evicts drills, optional copies, and the mirrors' copies
-	// that it has kept for a promotion.
-	OptionalCopyLimit Percent = 89
-	// CriticalAlert is the threshold of the alert EpochvolStoreAlmostFull. It is below every
-	// threshold at which a write can fail.
-	CriticalAlert Percent = 90
-	// CopyLimit is the fill at which a first copy pauses, and witnesses report no free space.
-	CopyLimit Percent = 91
-	// GrowthLimit is the fill from which a node refuses new blocks, first those of the fastest writer.
-	GrowthLimit = CopyLimit
+	// FurtherCopyLimit is the fill that a mirror's copy or a second remote copy may be planned to reach.
+	// It is 72% of the capacity, so it covers a store that is 70% full.
+	FurtherCopyLimit Percent = 85
+	// CopyLimit is the fill that a group's first remote copy may be planned to reach. Above it the node
+	// evicts further copies, and witnesses and owners leave it.
+	CopyLimit = FurtherCopyLimit + levelStep
+	// GrowthLimit is the fill at which every new copy pauses, and from which a node refuses new blocks,
+	// first those of the fastest writer.
+	GrowthLimit = CopyLimit + levelStep
 	// FollowerLimit is the fill at which standbys refuse data. The node's own volumes alone may not
 	// exceed it either.
-	FollowerLimit Percent = 94
+	FollowerLimit = GrowthLimit + levelStep
 	// OwnerLimit is the fill at which the node's own volumes refuse writes.
 	OwnerLimit = FollowerLimit + FollowerReserve
 )
 
+// The thresholds of the alerts. No allocation depends on them.
+const (
+	// WarningAlert is the threshold of EpochvolStoreFilling.
+	WarningAlert = FurtherCopyLimit + 1
+	// CriticalAlert is the threshold of EpochvolStoreAlmostFull. No write can fail below it.
+	CriticalAlert = RefusalLimit
+)
+
 // Distances between fill levels.
 const (
+	// levelStep is the most by which overwritten blocks inflate a store's live bytes, so overwrites
+	// alone cannot take a node from one threshold beyond the next.
+	levelStep Percent = 3
 	// PlacementMargin raises the placement limit to this much above the mean fill of a region.
 	PlacementMargin Percent = 3
 	// RebalancingMargin is how far a node must exceed the placement limit before replicas leave it.
@@ -63,14 +56,6 @@ func (p Percent) GetBytes(totalBytes uint64) uint64 { return totalBytes / 100 * 
 
 // GetFraction returns p as a part of 1.
 func (p Percent) GetFraction() float64 { return float64(p) / 100 }
-
-// GetMirrorCopyStartLimit returns the fill that a mirror's full copy may be planned to reach.
-func GetMirrorCopyStartLimit(hasEvictedCopy bool) Percent {
-	if hasEvictedCopy {
-		return MirrorCopyRestartLimit
-	}
-	return MirrorCopyStartLimit
-}
 
 // GetPlacementLimit returns the fill up to which a node has room, given the mean fill of its region.
 // Both are parts of 1.

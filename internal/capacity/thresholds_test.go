@@ -16,14 +16,11 @@ func TestThresholdsAscend(t *testing.T) {
 	}{
 		{"PlacementLimit", PlacementLimit},
 		{"PlacementLimit+RebalancingMargin", PlacementLimit + RebalancingMargin},
-		{"MirrorCopyRestartLimit", MirrorCopyRestartLimit},
-		{"MirrorCopyStartLimit", MirrorCopyStartLimit},
+		{"FurtherCopyLimit", FurtherCopyLimit},
 		{"WarningAlert", WarningAlert},
-		{"MirrorCopyLimit", MirrorCopyLimit},
-		{"CopyStartLimit", CopyStartLimit},
-		{"OptionalCopyLimit", OptionalCopyLimit},
-		{"CriticalAlert", CriticalAlert},
 		{"CopyLimit", CopyLimit},
+		{"CriticalAlert", CriticalAlert},
+		{"GrowthLimit", GrowthLimit},
 		{"FollowerLimit", FollowerLimit},
 		{"OwnerLimit", OwnerLimit},
 		{"the usable bytes", 100},
@@ -33,13 +30,6 @@ func TestThresholdsAscend(t *testing.T) {
 			t.Errorf("%s is %d%%, expected less than %s at %d%%",
 				lower.name, lower.percent, higher.name, higher.percent)
 		}
-	}
-}
-
-func TestOwnersLeaveBetweenTheWarningAndTheLimitOfCopies(t *testing.T) {
-	if UrgentRebalancing <= WarningAlert || UrgentRebalancing >= CopyStartLimit {
-		t.Errorf("UrgentRebalancing is %d%%, expected between %d%% and %d%%",
-			UrgentRebalancing, WarningAlert, CopyStartLimit)
 	}
 }
 
@@ -96,7 +86,7 @@ func TestMirrorCopyStartsAtSeventyPercentOfTheCapacity(t *testing.T) {
 	const capacityBytes = 1 << 40
 	// Under random overwrites a store reports up to 3% more live bytes than it holds.
 	liveBytes := Percent(103).GetBytes(Percent(70).GetBytes(capacityBytes))
-	limitBytes := MirrorCopyStartLimit.GetBytes(Usable.GetBytes(capacityBytes))
+	limitBytes := FurtherCopyLimit.GetBytes(Usable.GetBytes(capacityBytes))
 	if limitBytes < liveBytes {
 		t.Errorf("limitBytes=%d, expected at least liveBytes=%d", limitBytes, liveBytes)
 	}

@@ -38,11 +38,11 @@ func (c *Coordinator) describeMirrorCopies(response *epochvolv1.GetStatusRespons
 				capacityBytes += n.getCapacityBytes()
 			}
 		}
-		if mirrorBytes[r] > 0 && requiredBytes > capacity.MirrorCopyStartLimit.GetBytes(capacityBytes) {
+		if mirrorBytes[r] > 0 && requiredBytes > capacity.FurtherCopyLimit.GetBytes(capacityBytes) {
 			response.Warnings = append(response.Warnings, fmt.Sprintf(
 				"region %s is too small for two local copies: its owners, standbys and mirrors need %s, "+
 					"and a mirror gets its copy only within %d%% of the region's %s. %s",
-				r.name, humanize.IBytes(requiredBytes), capacity.MirrorCopyStartLimit,
+				r.name, humanize.IBytes(requiredBytes), capacity.FurtherCopyLimit,
 				humanize.IBytes(capacityBytes), reconciler.SpaceAdvice))
 		}
 	}

@@ -266,7 +266,7 @@ func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, bloc
 		if n.status.GetIsFull() {
 			response.Warnings = append(response.Warnings, fmt.Sprintf("node %s is full: its standbys take no more data, and "+
 				"its volumes refuse writes, or soon will, until data is trimmed or deleted", n.record.Name))
-		} else if float64(n.status.GetLiveBytes()) > capacity.CopyStartLimit.GetFraction()*float64(n.status.GetCapacityBytes()) {
+		} else if float64(n.status.GetLiveBytes()) > capacity.CopyLimit.GetFraction()*float64(n.status.GetCapacityBytes()) {
 			response.Warnings = append(response.Warnings, fmt.Sprintf("node %s is nearly full: it takes no new standby, and the volumes whose witness it is "+
 				"may refuse writes while their standby is unreachable", n.record.Name))
 		}
@@ -279,9 +279,9 @@ func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, bloc
 				capacityBytes += n.getCapacityBytes()
 			}
 		}
-		if capacity.CopyStartLimit.GetBytes(capacityBytes) < liveBytes/2 {
+		if capacity.CopyLimit.GetBytes(capacityBytes) < liveBytes/2 {
 			response.Warnings = append(response.Warnings, fmt.Sprintf("region %s could not hold a failover: copies may take %d%% of its %s of capacity, and after the loss of another region "+
-				"it needs a copy of all %s of data", r.name, capacity.CopyStartLimit, humanize.IBytes(capacityBytes), humanize.IBytes(liveBytes/2)))
+				"it needs a copy of all %s of data", r.name, capacity.CopyLimit, humanize.IBytes(capacityBytes), humanize.IBytes(liveBytes/2)))
 		}
 	}
 }

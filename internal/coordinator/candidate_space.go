@@ -71,7 +71,7 @@ func (c *Coordinator) getMaxFill(r *recovery) capacity.Percent {
 	case c.getRefusalTime(r, r.candidate) > 0:
 		return 100
 	case slices.ContainsFunc(r.replicas, hasLessToFetch):
-		return capacity.CopyStartLimit
+		return capacity.CopyLimit
 	}
 	return capacity.OwnerLimit
 }

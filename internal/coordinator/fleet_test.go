@@ -178,7 +178,7 @@ func TestDrainMovesOnlyTheStandbysThatFit(t *testing.T) {
 	drained, other := m.listNodes("west")[0], m.listNodes("west")[1]
 	runModelCommand(m, (*Coordinator).DrainNode, &epochvolv1.DrainNodeRequest{Name: drained.name})
 	m.runFor(time.Minute)
-	maxCopyFill := capacity.CopyStartLimit.GetFraction()
+	maxCopyFill := capacity.CopyLimit.GetFraction()
 	if fill := float64(other.liveBytes) / modelCapacityBytes; fill < maxCopyFill-0.02 || fill > maxCopyFill {
 		t.Errorf("the fill of node %s is %.2f, expected just below %.2f", other.name, fill, maxCopyFill)
 	}

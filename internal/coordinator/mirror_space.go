@@ -19,7 +19,7 @@ func (c *Coordinator) reserveMirrorSpace(n *node, record *wire.GroupRecord, now 
 	c.mirrorSpace.assignedBytes[n] = assignedBytes + c.fleet.GetGroupLoad(record.Id).DataBytes
 }
 
-// canStoreMirrorCopy reports whether n stays within capacity.MirrorCopyStartLimit with a copy of
+// canStoreMirrorCopy reports whether n stays within capacity.FurtherCopyLimit with a copy of
 // the group of record.
 func (c *Coordinator) canStoreMirrorCopy(n *node, record *wire.GroupRecord, now time.Duration) bool {
 	var sizeBytes int64
@@ -35,7 +35,7 @@ func (c *Coordinator) canStoreMirrorCopy(n *node, record *wire.GroupRecord, now 
 	assignedBytes := c.sumMirrorCopyBytes(n, now)
 	otherBytes := max(int64(n.status.LiveBytes), c.fleet.GetAssignedBytes(n.record.Name))
 	mirrorBytes := max(int64(n.status.MirrorCopyBytes), assignedBytes+sizeBytes)
-	limit := capacity.GetMirrorCopyStartLimit(n.status.HasEvictedMirrorCopy)
+	limit := capacity.FurtherCopyLimit
 	return uint64(otherBytes+mirrorBytes) <= limit.GetBytes(n.status.CapacityBytes)
 }
 

@@ -66,8 +66,8 @@ func (c *Coordinator) rankRemoteCopy(r *recovery, replica *sealedReplica) int {
 }
 
 // isEvictingWitnessCopies reports whether n needs the space of its witnesses' copies.
-// capacity.OptionalCopyLimit is below every fill at which a write can fail.
+// capacity.CopyLimit is below every fill at which a write can fail.
 func (n *node) isEvictingWitnessCopies() bool {
 	return n.status.GetIsFull() ||
-		n.status.GetLiveBytes() > capacity.OptionalCopyLimit.GetBytes(n.status.GetCapacityBytes())
+		n.status.GetLiveBytes() > capacity.CopyLimit.GetBytes(n.status.GetCapacityBytes())
 }

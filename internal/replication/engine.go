@@ -22,6 +22,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/replication/transfer"
 	"github.com/epochvol/epochvol/internal/store"
@@ -117,6 +118,7 @@ type Engine struct {
 	admission  admissionState
 	spaceQueue spaceQueue
 	classSpace classSpace
+	allocator  *capacity.Allocator
 	growth     nodeGrowth
 	usage      nodeUsage
 	commit     commitState
@@ -150,6 +152,7 @@ func NewEngine(options Options) (*Engine, error) {
 		sealedCatalogs:    map[store.GroupID]*wire.ExportCatalog{},
 		peers:             map[string]*peer{}, sessions: map[Session]*link{},
 	}
+	e.allocator = capacity.NewAllocator(e.getSpaceUsage)
 	e.transfers = e.newTransferManager()
 	if err := e.loadIdentity(); err != nil {
 		return nil, err

@@ -22,6 +22,8 @@ type optionalCopies struct {
 	// drillGroups includes each group that has a drill.
 	drillGroups                                            []*group
 	hasEvictableCopy, hasEvictableDrill, isEvictionRunning bool
+	// These are the results of measureOptionalData.
+	drillBytes, optionalCopyBytes uint64
 }
 
 // reconcileOptionalCopy follows the record. The optional part is the first hole of an empty standby.
@@ -83,11 +85,31 @@ func (e *Engine) findEvictableCopy() *group {
 	return nil
 }
 
+// measureOptionalData measures the evictable drills and optional copies. It omits what it cannot read.
+func (e *Engine) measureOptionalData(task *eventloop.Task) {
+	s := &e.classSpace
+	copies := slices.DeleteFunc(slices.Clone(s.optionalGroups), func(g *group) bool { return !g.isCopyEvictable() })
+	copyBytes, _ := e.estimateDataBytes(task, copies)
+	drills := e.measureDrills(task)
+	s.drillBytes, s.optionalCopyBytes = 0, 0
+	for _, dataBytes := range copyBytes {
+		s.optionalCopyBytes += dataBytes
+	}
+	for _, drill := range drills {
+		s.drillBytes += drill.retainedBytes
+	}
+}
+
 // isEvicting reports whether space is about to be freed, so that a write should wait and not fail.
 func (e *Engine) isEvicting() bool {
 	s := &e.classSpace
 	hasEvictableData := s.hasEvictableCopy || s.hasEvictableDrill
-	return s.isEvictionRunning || hasEvictableData && e.getFreeBytes(capacity.ClassOptionalCopy) == 0
+	return s.isEvictionRunning || hasEvictableData && e.isAboveRefusalLimit()
+}
+
+func (e *Engine) isAboveRefusalLimit() bool {
+	usage := e.store.GetUsage()
+	return capacity.IsInGrowthReserve(usage.LiveBytes+usage.UsableBytes/100, usage.UsableBytes)
 }
 
 // startEviction closes drills and then drops optional copies, one after another, until the store is below their limit.
@@ -95,13 +117,19 @@ func (e *Engine) startEviction() {
 	s := &e.classSpace
 	s.hasEvictableDrill = len(e.listEvictableDrills()) > 0
 	s.hasEvictableCopy = e.findEvictableCopy() != nil
+	if !s.hasEvictableDrill {
+		s.drillBytes = 0
+	}
+	if !s.hasEvictableCopy {
+		s.optionalCopyBytes = 0
+	}
 	if s.isEvictionRunning || !e.isEvicting() {
 		return
 	}
 	s.isEvictionRunning = true
 	e.scheduler.SpawnTask(func(task *eventloop.Task) {
 		defer func() { s.isEvictionRunning = false }()
-		for e.getFreeBytes(capacity.ClassOptionalCopy) == 0 {
+		for e.isAboveRefusalLimit() {
 			var g *group
 			if drills := e.measureDrills(task); len(drills) > 0 {
 				g = drills[0].group

@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"slices"
-
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/store"
 )
@@ -20,23 +18,11 @@ func (g *group) findLastHeldSnapshot() (last store.Sequence) {
 	return last
 }
 
-// MeasureEvictableBytes implements transfer.Replica. It omits what it cannot read.
+// MeasureEvictableBytes implements transfer.Replica.
 func (r transferReplica) MeasureEvictableBytes(task *eventloop.Task) int64 {
-	e := r.engine
-	var err error
-	for isDone := false; !isDone && err == nil; err = e.checkStoreError(err) {
-		task.RunBlocking(func() { isDone, err = e.store.FreeOverwrittenBlocks() })
-	}
-	copies := slices.DeleteFunc(slices.Clone(e.classSpace.optionalGroups), func(g *group) bool { return !g.isCopyEvictable() })
-	copyBytes, _ := e.estimateDataBytes(task, copies)
-	totalBytes := e.mirrors.copyBytes
-	for _, dataBytes := range copyBytes {
-		totalBytes += dataBytes
-	}
-	for _, drill := range e.measureDrills(task) {
-		totalBytes += drill.retainedBytes
-	}
-	return int64(totalBytes)
+	r.engine.measureReclaimableSpace(task)
+	usage := r.engine.getSpaceUsage()
+	return int64(usage.FurtherCopyBytes + usage.LastResortBytes)
 }
 
 // ListSnapshotPins implements transfer.Replica.

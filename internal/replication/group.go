@@ -45,6 +45,7 @@ type group struct {
 	witnessRelay witnessRelay
 	size         sizeEstimate
 	growth       groupGrowth
+	groupSpace
 
 	isCopyingArchive bool
 

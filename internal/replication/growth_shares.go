@@ -181,7 +181,7 @@ func (g *group) findGrowthShare(shares []*wire.GrowthShare) float64 {
 
 // isShortOfSpace reports whether the node publishes its growth shares.
 func isShortOfSpace(liveBytes, usableBytes uint64) bool {
-	return liveBytes > capacity.CopyStartLimit.GetBytes(usableBytes)
+	return liveBytes > capacity.CopyLimit.GetBytes(usableBytes)
 }
 
 // describeFastestGrower names who has filled a node that is short of space, or returns "".

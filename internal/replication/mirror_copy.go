@@ -44,9 +44,10 @@ type mirrorState struct {
 	// active are the mirrors that get a tick.
 	active []*group
 
-	// copyBytes is the sum of the groups' mirrorCopy.sizeBytes.
-	copyBytes           uint64
-	nextMeasurementTime time.Duration
+	// copyBytes is the sum of the groups' mirrorCopy.sizeBytes, and furtherCopyBytes its part that has
+	// capacity.ClassFurtherCopy.
+	copyBytes, furtherCopyBytes uint64
+	nextMeasurementTime         time.Duration
 	// summedIndex lists the groups of copyBytes. It is nil after one of their sizes has changed.
 	summedIndex *roleIndex
 	// lastLiveBytes is the store's live bytes at the previous tick.

@@ -12,9 +12,9 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// Mirrors' copies give way to all other data. Above capacity.MirrorCopyLimit the node drops them by
+// Mirrors' copies give way to all other data. Above capacity.CopyLimit the node drops them by
 // itself and reports that. The planner then clears holds_copy, and sets it again once there is room.
-// The copy of a silent owner may be promoted, so it stays up to capacity.OptionalCopyLimit.
+// The copy of a silent owner may be promoted, so it stays up to capacity.RefusalLimit.
 
 // mirrorFreeingTimeout is how long a dropped copy counts as being freed. New data can hide its end.
 const mirrorFreeingTimeout = 30 * time.Second
@@ -22,13 +22,6 @@ const mirrorFreeingTimeout = 30 * time.Second
 // maxHeartbeatAge is how recently the owner must have been heard for an eviction. It exceeds the
 // time between two ticks, or none might qualify.
 const maxHeartbeatAge = tickInterval * 3 / 2
-
-// mirrorRestartPeriod is how long capacity.MirrorCopyRestartLimit applies after a copy is freed.
-const mirrorRestartPeriod = 24 * time.Hour
-
-func (e *Engine) hasEvictedMirrorCopy(now time.Duration) bool {
-	return e.mirrors.freeingDeadline != 0 && now < e.mirrors.freeingDeadline+mirrorRestartPeriod
-}
 
 // mirrorFreeingDelay is the time that the store gets to start freeing a dropped copy.
 const mirrorFreeingDelay = time.Second
@@ -39,9 +32,9 @@ func (e *Engine) isFreeingSpace() bool {
 	switch {
 	case e.isEvicting():
 		return true
-	case e.store.GetClaimedBytes() <= capacity.MirrorCopyLimit.GetBytes(usableBytes):
+	case e.store.GetClaimedBytes() <= capacity.CopyLimit.GetBytes(usableBytes):
 		return false
-	case s.copyBytes > 0 && s.lastLiveBytes < capacity.OptionalCopyLimit.GetBytes(usableBytes):
+	case s.copyBytes > 0 && s.lastLiveBytes < capacity.RefusalLimit.GetBytes(usableBytes):
 		return true // A tick above that limit drops every copy that it can.
 	}
 	return e.getTime() < s.freeingDeadline-mirrorFreeingTimeout+mirrorFreeingDelay
@@ -53,9 +46,12 @@ func (e *Engine) maintainMirrors(now time.Duration) {
 	e.evictMirrorCopies(index.mirrors, now)
 	e.tickMirrors()
 	if s := &e.mirrors; s.summedIndex != index {
-		s.summedIndex, s.copyBytes = index, 0
+		s.summedIndex, s.copyBytes, s.furtherCopyBytes = index, 0, 0
 		for _, g := range index.evictableMirrors {
 			s.copyBytes += g.mirrorCopy.sizeBytes
+			if g.getMirrorClass() == capacity.ClassFurtherCopy {
+				s.furtherCopyBytes += g.mirrorCopy.sizeBytes
+			}
 		}
 	}
 	e.measureMirrorCopies(index.mirrors, now)
@@ -91,11 +87,11 @@ func (e *Engine) evictMirrorCopies(mirrors []*group, now time.Duration) {
 	s := &e.mirrors
 	s.freeingBytes -= min(s.freeingBytes, s.lastLiveBytes-min(s.lastLiveBytes, usage.LiveBytes))
 	s.lastLiveBytes = usage.LiveBytes
-	isUrgent := usage.LiveBytes >= capacity.OptionalCopyLimit.GetBytes(usage.UsableBytes)
+	isUrgent := usage.LiveBytes >= capacity.RefusalLimit.GetBytes(usage.UsableBytes)
 	if now >= s.freeingDeadline || isUrgent {
 		s.freeingBytes = 0
 	}
-	limitBytes := capacity.Usage{UsableBytes: usage.UsableBytes}.GetLimitBytes(capacity.ClassMirrorCopy)
+	limitBytes := capacity.Usage{UsableBytes: usage.UsableBytes}.GetLimitBytes(capacity.ClassFurtherCopy)
 	if usage.LiveBytes <= limitBytes+s.freeingBytes {
 		return
 	}

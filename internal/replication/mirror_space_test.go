@@ -12,7 +12,7 @@ func TestSuccessorKeepsItsCopyAboveTheMirrorCopyLimit(t *testing.T) {
 	m := startTestMirror(t)
 	m.receiveWrites(5, 5)
 	m.changeRecord(func(record *wire.GroupRecord) { record.Followers[0].IsSuccessor = true })
-	m.fillStore(capacity.MirrorCopyLimit + 2)
+	m.fillStore(capacity.CopyLimit + 2)
 	m.engine.maintainMirrors(0)
 	m.expectRanges(0, 5)
 }
@@ -21,7 +21,7 @@ func TestSuccessorKeepsItsCopyAboveTheMirrorCopyLimit(t *testing.T) {
 func TestCopyIsEvictedWhenHeartbeatsCoincideWithTicks(t *testing.T) {
 	m := startTestMirror(t)
 	m.receiveWrites(5, 5)
-	m.fillStore(capacity.MirrorCopyLimit + 1)
+	m.fillStore(capacity.CopyLimit + 1)
 	m.engine.getPeer("owner").noteContact(0)
 	m.engine.maintainMirrors(tickInterval + time.Millisecond)
 	if m.end != 0 {
@@ -32,7 +32,7 @@ func TestCopyIsEvictedWhenHeartbeatsCoincideWithTicks(t *testing.T) {
 func TestWritesWaitOnlyWhileAMirrorCopyGivesWay(t *testing.T) {
 	m := startTestMirror(t)
 	m.receiveWrites(5, 5)
-	m.fillStore(capacity.CopyLimit)
+	m.fillStore(capacity.GrowthLimit)
 	m.engine.maintainMirrors(0)
 	for now, expected := range map[time.Duration]bool{0: true, mirrorFreeingDelay: false} {
 		m.loop.now = now

@@ -77,9 +77,18 @@ func (e *Engine) getFreeBytes(class capacity.Class) uint64 {
 	if e.store.GetSpaceState() == store.SpaceFull {
 		return 0
 	}
-	current, usage := e.store.GetUsage(), e.classSpace.usage
-	usage.UsableBytes = current.UsableBytes
-	return usage.GetFreeBytes(class, current.LiveBytes)
+	usage := e.getSpaceUsage()
+	return usage.GetFreeBytes(class, usage.LiveBytes)
+}
+
+// getSpaceUsage returns the store's present usage, with the last measurement of its classes.
+func (e *Engine) getSpaceUsage() capacity.Usage {
+	current, s := e.store.GetUsage(), &e.classSpace
+	usage := s.usage
+	usage.UsableBytes, usage.LiveBytes, usage.UnappliedBytes = current.UsableBytes, current.LiveBytes, current.UnappliedBytes
+	usage.FurtherCopyBytes = e.mirrors.furtherCopyBytes + s.drillBytes
+	usage.LastResortBytes = e.mirrors.copyBytes - e.mirrors.furtherCopyBytes + s.optionalCopyBytes
+	return usage
 }
 
 // getUnclaimedBytes is getFreeBytes without the mutations that the live bytes do not reflect yet.
@@ -98,7 +107,7 @@ func (e *Engine) isFullForCopies() bool {
 		return true
 	}
 	hasCatchUp := e.transfers.HasBackfill(func(id store.GroupID) bool {
-		return e.groups[id].getBackfillClass() == capacity.ClassStandby
+		return e.groups[id].getCopyClass() == capacity.ClassStandby
 	})
 	return hasCatchUp && e.updateBackfillSpace(capacity.ClassStandby) == 0
 }
@@ -161,23 +170,12 @@ func (g *group) mustKeepLastRangeEmpty() bool {
 // transfer.BackfillCommitBytes fit: a scan's cursor advances only past a whole reply, so a reply that does
 // not fit would repeat.
 func (e *Engine) updateBackfillSpace(class capacity.Class) uint64 {
-	freeBytes, isPaused := e.getUnclaimedBytes(class), &e.classSpace.isBackfillPaused[class]
-	*isPaused = freeBytes == 0 || *isPaused && freeBytes < transfer.BackfillCommitBytes
+	freeBytes, isPaused := e.allocator.GetWritableBytes(class), &e.classSpace.isBackfillPaused[class]
+	*isPaused = freeBytes == 0 || e.store.GetSpaceState() == store.SpaceFull || *isPaused && freeBytes < transfer.BackfillCommitBytes
 	if *isPaused {
 		return 0
 	}
 	return freeBytes
-}
-
-func (g *group) getBackfillClass() capacity.Class {
-	switch holes := g.metadata.Holes; {
-	case g.metadata.OptionalCopy != nil, g.membership.GetLoadRole() == wire.Role_ROLE_WITNESS && !g.transfer.IsWitnessShrinking():
-		return capacity.ClassOptionalCopy
-	// A mirror's copy is evicted long before its backfill would pause.
-	case g.mirror != nil, len(holes) > 0 && holes[0].Start == 0:
-		return capacity.ClassFirstCopy
-	}
-	return capacity.ClassStandby
 }
 
 // getMaxPieceBytes returns how much the group's backfill may insert next, which is 0 while it is
@@ -191,13 +189,13 @@ func (g *group) getMaxPieceBytes() int {
 	case g.metadata.OptionalCopy.GetIsEvicted():
 		return 0
 	}
-	return int(min(g.engine.updateBackfillSpace(g.getBackfillClass()), transfer.BackfillCommitBytes))
+	return int(min(g.engine.updateBackfillSpace(g.getCopyClass()), transfer.BackfillCommitBytes))
 }
 
 // GetCatchUpFreeBytes implements transfer.Replica.
 func (r transferReplica) GetCatchUpFreeBytes() int64 {
 	usage := r.engine.classSpace.usage
 	usage.UsableBytes = r.engine.store.GetUsableBytes()
-	limitBytes := int64(usage.GetLimitBytes(r.getBackfillClass())) - transfer.BackfillCommitBytes
+	limitBytes := int64(usage.GetLimitBytes(r.getCopyClass())) - transfer.BackfillCommitBytes
 	return limitBytes - int64(r.engine.store.GetClaimedBytes())
 }

@@ -60,7 +60,7 @@ func TestOwnerLeavesItsNodeThroughTheMirror(t *testing.T) {
 		},
 		"drain in a region too full for mirror copies": func(c *scenario) {
 			for _, n := range c.nodes[:c.nodesPerRegion] {
-				c.fillNodeExactly(n, capacity.MirrorCopyStartLimit)
+				c.fillNodeExactly(n, capacity.FurtherCopyLimit)
 			}
 			c.commitLocalCopies(1) // At this fill an existing copy would stay, but no new one starts.
 			c.task.SleepFor(15 * time.Second)
@@ -71,7 +71,7 @@ func TestOwnerLeavesItsNodeThroughTheMirror(t *testing.T) {
 		},
 		"drain in a region that has evicted its mirror copies": func(c *scenario) {
 			// The owner would leave a node that reached the limit long before the others.
-			const limit = capacity.MirrorCopyLimit
+			const limit = capacity.CopyLimit
 			for _, percent := range []capacity.Percent{limit - 1, limit} {
 				for _, n := range c.nodes[:c.nodesPerRegion] {
 					c.fillNodeExactly(n, percent)
@@ -80,11 +80,14 @@ func TestOwnerLeavesItsNodeThroughTheMirror(t *testing.T) {
 			}
 			c.task.SleepFor(10 * time.Second)
 			c.waitUntilMirrorCompleteIs(false)
+			for _, n := range c.nodes[:c.nodesPerRegion] {
+				c.trimFillerBelow(n, 0, limit) // As the eviction of a large copy would.
+			}
 			c.requireOnlyHandovers(1)
 			c.drainNode(c.owner)
 		},
 		"drain with room only on a third node": func(c *scenario) {
-			c.fillNodeExactly(c.findFollower(wire.Role_ROLE_MIRROR), capacity.OptionalCopyLimit)
+			c.fillNodeExactly(c.findFollower(wire.Role_ROLE_MIRROR), capacity.RefusalLimit)
 			c.waitUntilMirrorCompleteIs(false)
 			c.drainNode(c.owner)
 		},

@@ -24,7 +24,7 @@ func (c *scenario) rebuildGroupOnWitness(outage time.Duration) {
 	volumes := c.group.record.Volumes
 	c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
 	c.task.SleepFor(lossWindow)
-	// The filler overshoots by up to 8%, and no copy starts that would exceed capacity.CopyStartLimit.
+	// The filler overshoots by up to 8%, and no copy starts that would exceed capacity.CopyLimit.
 	c.fillNodeUntil(c.witness, 47)
 	c.cutRegionPower(north, outage)
 	c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_FAILED)

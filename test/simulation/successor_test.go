@@ -13,10 +13,10 @@ import (
 func (c *scenario) leaveRoomOnlyForSuccessor() {
 	for _, n := range c.listNodesOfRegion(east) {
 		if n != c.owner {
-			c.fillNodeExactly(n, capacity.MirrorCopyStartLimit)
+			c.fillNodeExactly(n, capacity.FurtherCopyLimit)
 		}
 	}
-	c.fillNodeExactly(c.findFollower(wire.Role_ROLE_MIRROR), capacity.OptionalCopyLimit)
+	c.fillNodeExactly(c.findFollower(wire.Role_ROLE_MIRROR), capacity.RefusalLimit)
 	c.waitUntilMirrorCompleteIs(false)
 }
 

@@ -17,7 +17,7 @@ func TestWitnessLeavesSpaceForTheStandbysOfItsNode(t *testing.T) {
 		if c.tryGrowGroup(30, time.Second) == nil {
 			c.reportFailure("every write was acknowledged, expected a lack of space")
 		}
-		const maxFill = capacity.CopyLimit + 1 // The index and the metadata grow after the admission.
+		const maxFill = capacity.GrowthLimit + 1 // The index and the metadata grow after the admission.
 		usage := c.witness.instance.store.GetUsage()
 		if usage.LiveBytes > maxFill.GetBytes(usage.UsableBytes) {
 			c.reportFailure("the witness's node has %d of %d bytes, expected at most %d%%",

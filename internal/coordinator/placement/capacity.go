@@ -70,12 +70,12 @@ func (b *Batch) sumIncomingBytes(n *candidate) (sum int64) {
 	return sum
 }
 
-// CanStoreCopy reports whether the node called name stays within capacity.CopyStartLimit
+// CanStoreCopy reports whether the node called name stays within capacity.CopyLimit
 // with a copy of the group of record.
 func (b *Batch) CanStoreCopy(name string, record *wire.GroupRecord) bool {
 	n := b.candidates[name]
 	return !n.Status.IsFull && !n.Status.IsFirstCopyPaused &&
-		b.getFill(n, record) <= capacity.CopyStartLimit.GetFraction()
+		b.getFill(n, record) <= capacity.CopyLimit.GetFraction()
 }
 
 // isWithinFillLimit reports whether n stays within its region's limit with the replica of request.

@@ -30,12 +30,12 @@ func (b *Batch) canMirror(n, owner *candidate) bool {
 	})
 }
 
-// canStoreMirrorCopy reports whether n stays within capacity.MirrorCopyStartLimit if all its
+// canStoreMirrorCopy reports whether n stays within capacity.FurtherCopyLimit if all its
 // mirrors have a copy, including one of the group of record.
 func (b *Batch) canStoreMirrorCopy(n *candidate, record *wire.GroupRecord) bool {
 	mirrors := n.sumLoad(wire.Role_ROLE_MIRROR).AddLoad(b.fleet.GetGroupLoad(record.GetId()))
 	fill := b.getFill(n, nil) + float64(mirrors.DataBytes)/n.getCapacity()
-	return fill <= capacity.GetMirrorCopyStartLimit(n.Status.GetHasEvictedMirrorCopy()).GetFraction()
+	return fill <= capacity.FurtherCopyLimit.GetFraction()
 }
 
 // MustLeaveDomain reports whether the node called name is a mirror in its owner's failure domain that

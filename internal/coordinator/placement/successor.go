@@ -7,7 +7,7 @@ import (
 )
 
 // FindSuccessor returns the node that could replace the owner of record within its region, or "".
-// The node stays within its region's fill limit, or, if isRequired, within capacity.CopyStartLimit.
+// The node stays within its region's fill limit, or, if isRequired, within capacity.CopyLimit.
 func (b *Batch) FindSuccessor(record *wire.GroupRecord, isRequired bool) string {
 	request := Request{Record: record, Owner: record.Owner.Node, Region: record.Owner.Region, Role: RoleOwner}
 	isSpare := func(n *candidate) bool { return b.isWithinFillLimit(n, request) }

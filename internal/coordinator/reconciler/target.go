@@ -151,7 +151,7 @@ func (p *planner) addBlockedReason(nodeName, format string, arguments ...any) {
 
 func (p *planner) describeMissingSpace(region string) string {
 	return fmt.Sprintf("no available node of region %s has room for its %s within %d%% of the node's capacity. %s",
-		region, humanize.IBytes(uint64(p.DataBytes)), capacity.CopyStartLimit, SpaceAdvice)
+		region, humanize.IBytes(uint64(p.DataBytes)), capacity.CopyLimit, SpaceAdvice)
 }
 
 func describeMissingNode(region string) string {

@@ -1,0 +1,93 @@
+package capacity
+
+// Allocator divides the free space of one store among the copies that are being built on it.
+//
+// A copy reserves all that it will add before it starts. It may count on the space of further copies,
+// which the node then evicts, and on what lower classes have reserved, which then pause. Client writes
+// reserve nothing, and no reservation limits them. An Allocator is not safe for concurrent use.
+type Allocator struct {
+	getUsage      func() Usage
+	reservedBytes [ClassCount]uint64
+}
+
+// NewAllocator returns an allocator without reservations. It calls getUsage for each decision.
+func NewAllocator(getUsage func() Usage) *Allocator { return &Allocator{getUsage: getUsage} }
+
+// Reservation is the space that one copy has yet to fill. A nil Reservation is valid and empty.
+type Reservation struct {
+	allocator      *Allocator
+	class          Class
+	remainingBytes uint64
+}
+
+// SumReservedBytes returns what the reservations of minClass and the higher classes have yet to fill.
+func (a *Allocator) SumReservedBytes(minClass Class) (sum uint64) {
+	for _, reservedBytes := range a.reservedBytes[minClass:] {
+		sum += reservedBytes
+	}
+	return sum
+}
+
+// GetReservableBytes returns the largest reservation that class would get. It is negative if the store
+// is already beyond the limit of such a reservation.
+func (a *Allocator) GetReservableBytes(class Class) int64 {
+	usage := a.getUsage()
+	takenBytes := usage.getRetainedBytes(class) + usage.UnappliedBytes + a.SumReservedBytes(class)
+	return int64(usage.getReservationLimitBytes(class)) - int64(takenBytes)
+}
+
+// ReserveBytes reserves sizeBytes for a copy of class. If they do not fit, it returns nil and the bytes
+// that are missing. A copy that adds nothing always fits.
+func (a *Allocator) ReserveBytes(class Class, sizeBytes uint64) (reservation *Reservation, missingBytes uint64) {
+	if excessBytes := int64(sizeBytes) - a.GetReservableBytes(class); sizeBytes > 0 && excessBytes > 0 {
+		return nil, uint64(excessBytes)
+	}
+	a.reservedBytes[class] += sizeBytes
+	return &Reservation{allocator: a, class: class, remainingBytes: sizeBytes}, 0
+}
+
+// GetWritableBytes returns what the copies of class may insert now. It is 0 while client writes or a
+// higher class have taken their space, and until an eviction has freed it.
+func (a *Allocator) GetWritableBytes(class Class) uint64 {
+	usage := a.getUsage()
+	return usage.GetFreeBytes(class, usage.LiveBytes+usage.UnappliedBytes+a.SumReservedBytes(class+1))
+}
+
+// GetExcessBytes returns how much of the copies of class the node should evict. Further copies give
+// way to all data and reservations. Other copies give way only to writes that could be refused.
+func (a *Allocator) GetExcessBytes(class Class) uint64 {
+	usage := a.getUsage()
+	takenBytes, limit := usage.LiveBytes+a.SumReservedBytes(ClassFurtherCopy+1), CopyLimit
+	if class > ClassFurtherCopy {
+		takenBytes, limit = usage.getRetainedBytes(ClassSecondCopy), RefusalLimit
+	}
+	return takenBytes - min(takenBytes, limit.GetBytes(usage.UsableBytes))
+}
+
+// GetRemainingBytes returns what the copy has yet to fill.
+func (r *Reservation) GetRemainingBytes() uint64 {
+	if r == nil {
+		return 0
+	}
+	return r.remainingBytes
+}
+
+// ConsumeBytes follows the insertion of dataBytes, which the store's usage now includes.
+func (r *Reservation) ConsumeBytes(dataBytes uint64) {
+	if consumedBytes := min(dataBytes, r.GetRemainingBytes()); consumedBytes > 0 {
+		r.remainingBytes -= consumedBytes
+		r.allocator.reservedBytes[r.class] -= consumedBytes
+	}
+}
+
+// ReleaseBytes returns the remaining bytes to the allocator. It may be called repeatedly.
+func (r *Reservation) ReleaseBytes() { r.ConsumeBytes(r.GetRemainingBytes()) }
+
+// SetClass moves the reservation to class, after its group has gained or lost another copy.
+func (r *Reservation) SetClass(class Class) {
+	if r != nil {
+		r.allocator.reservedBytes[r.class] -= r.remainingBytes
+		r.allocator.reservedBytes[class] += r.remainingBytes
+		r.class = class
+	}
+}
