@@ -53,15 +53,12 @@ func (a *Allocator) GetWritableBytes(class Class) uint64 {
 	return usage.GetFreeBytes(class, usage.LiveBytes+usage.UnappliedBytes+a.SumReservedBytes(class+1))
 }
 
-// GetExcessBytes returns how much of the copies of class the node should evict. Further copies give
-// way to all data and reservations. Other copies give way only to writes that could be refused.
-func (a *Allocator) GetExcessBytes(class Class) uint64 {
+// GetExcessBytes returns how much of its further copies the node should evict. They give way to all
+// other data and reservations.
+func (a *Allocator) GetExcessBytes() uint64 {
 	usage := a.getUsage()
-	takenBytes, limit := usage.LiveBytes+a.SumReservedBytes(ClassFurtherCopy+1), CopyLimit
-	if class > ClassFurtherCopy {
-		takenBytes, limit = usage.getRetainedBytes(ClassSecondCopy), RefusalLimit
-	}
-	return takenBytes - min(takenBytes, limit.GetBytes(usage.UsableBytes))
+	takenBytes := usage.LiveBytes + a.SumReservedBytes(ClassFurtherCopy+1)
+	return takenBytes - min(takenBytes, CopyLimit.GetBytes(usage.UsableBytes))
 }
 
 // GetRemainingBytes returns what the copy has yet to fill.

@@ -51,13 +51,13 @@ func TestHigherClassTakesTheSpaceOfALowerReservation(t *testing.T) {
 	expectBytes(t, "reservedBytes", allocator.SumReservedBytes(ClassFurtherCopy), 0)
 }
 
-func TestReservationEvictsOnlyFurtherCopies(t *testing.T) {
+func TestNewCopyEvictsOnlyFurtherCopies(t *testing.T) {
 	allocator, usage := createAllocator(85, 20)
+	usage.LastResortBytes = 30
 	allocator.ReserveBytes(ClassRemoteCopy, 23)
-	expectBytes(t, "excessBytes of further copies", allocator.GetExcessBytes(ClassFurtherCopy), 20)
-	expectBytes(t, "excessBytes of second copies", allocator.GetExcessBytes(ClassSecondCopy), 0)
-	usage.LiveBytes, usage.FurtherCopyBytes = 92, 0
-	expectBytes(t, "excessBytes of second copies after writes", allocator.GetExcessBytes(ClassSecondCopy), 2)
+	expectBytes(t, "excessBytes", allocator.GetExcessBytes(), 20)
+	_, missingBytes := allocator.ReserveBytes(ClassRemoteCopy, 10)
+	expectBytes(t, "missingBytes", missingBytes, 8)
 }
 
 func TestCopyThatAddsNothingFitsInFullStore(t *testing.T) {

@@ -103,13 +103,22 @@ func (e *Engine) measureOptionalData(task *eventloop.Task) {
 // isEvicting reports whether space is about to be freed, so that a write should wait and not fail.
 func (e *Engine) isEvicting() bool {
 	s := &e.classSpace
-	hasEvictableData := s.hasEvictableCopy || s.hasEvictableDrill
-	return s.isEvictionRunning || hasEvictableData && e.isAboveRefusalLimit()
+	return s.isEvictionRunning || (s.hasEvictableCopy || s.hasEvictableDrill) && e.mustEvictOptionalData()
 }
 
-func (e *Engine) isAboveRefusalLimit() bool {
-	usage := e.store.GetUsage()
-	return capacity.IsInGrowthReserve(usage.LiveBytes+usage.UsableBytes/100, usage.UsableBytes)
+// getLastResortLimitBytes returns the live bytes above which a copy that its group needs gives way
+// to writes. It leaves the eviction one percent before the first write would have to wait.
+func (e *Engine) getLastResortLimitBytes() uint64 {
+	return (capacity.RefusalLimit - 1).GetBytes(e.store.GetUsableBytes())
+}
+
+// mustEvictOptionalData reports whether writes need more space than the mirrors' copies can free.
+func (e *Engine) mustEvictOptionalData() bool {
+	mirrorBytes := e.mirrors.freeingBytes
+	if !e.mirrors.isEvictionExhausted && !e.classSpace.hasEvictableDrill {
+		mirrorBytes += e.mirrors.copyBytes
+	}
+	return e.store.GetUsage().LiveBytes > e.getLastResortLimitBytes()+mirrorBytes
 }
 
 // startEviction closes drills and then drops optional copies, one after another, until the store is below their limit.
@@ -129,7 +138,9 @@ func (e *Engine) startEviction() {
 	s.isEvictionRunning = true
 	e.scheduler.SpawnTask(func(task *eventloop.Task) {
 		defer func() { s.isEvictionRunning = false }()
-		for e.isAboveRefusalLimit() {
+		deadline := e.getTime() + mirrorFreeingDelay // Under load, new overwrites never end.
+		e.freeOverwrittenBlocks(task, func() bool { return e.mustEvictOptionalData() && e.getTime() < deadline })
+		for e.mustEvictOptionalData() {
 			var g *group
 			if drills := e.measureDrills(task); len(drills) > 0 {
 				g = drills[0].group

@@ -13,7 +13,7 @@ const idleStoreInterval = 3 * time.Second
 // startMaintenance starts the store's background work.
 func (e *Engine) startMaintenance() {
 	e.scheduler.SpawnTask(func(task *eventloop.Task) {
-		e.failStore(e.repeatStep(task, e.store.RunIndexStep, func() {}))
+		e.failStore(e.repeatStep(task, e.store.RunIndexStep, (*eventloop.Task).SleepFor, func() {}))
 	})
 	e.scheduler.SpawnTask(e.runCollector)
 	if e.options.ScrubBytesPerSecond > 0 {
@@ -25,7 +25,7 @@ func (e *Engine) startMaintenance() {
 // writers depend on it, so it waits for no turn and keeps a second task running.
 func (e *Engine) runCollector(task *eventloop.Task) {
 	hasSecondTask := false
-	e.failStore(e.repeatStep(task, e.store.RunGarbageCollectionStep, func() {
+	e.failStore(e.repeatStep(task, e.store.RunGarbageCollectionStep, e.sleepUntilThrottled, func() {
 		if !e.store.IsCollectionBehind() {
 			e.awaitReadTurn(task, maintenanceStepBytes)
 			return
@@ -50,8 +50,11 @@ func (e *Engine) collectWhileBehind(task *eventloop.Task) (err error) {
 	return err
 }
 
-// repeatStep calls onMoreWork after each runStep that returns true. It returns the first error.
-func (e *Engine) repeatStep(task *eventloop.Task, runStep func() (bool, error), onMoreWork func()) error {
+// repeatStep calls onMoreWork after each runStep that returns true, and sleep after any other.
+// It returns the first error.
+func (e *Engine) repeatStep(
+	task *eventloop.Task, runStep func() (bool, error), sleep func(*eventloop.Task, time.Duration), onMoreWork func(),
+) error {
 	version, changeTime := e.getStoreVersion(), e.getTime()
 	isStoreChanged := func() bool { return e.getStoreVersion() != version }
 	for {
@@ -82,7 +85,7 @@ func (e *Engine) repeatStep(task *eventloop.Task, runStep func() (bool, error), 
 		if hasMoreWork {
 			onMoreWork()
 		} else {
-			task.SleepFor(interval)
+			sleep(task, interval)
 		}
 	}
 }

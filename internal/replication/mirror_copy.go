@@ -50,10 +50,11 @@ type mirrorState struct {
 	nextMeasurementTime         time.Duration
 	// summedIndex lists the groups of copyBytes. It is nil after one of their sizes has changed.
 	summedIndex *roleIndex
-	// lastLiveBytes is the store's live bytes at the previous tick.
-	lastLiveBytes uint64
-	// freeingBytes is the part of the evicted copies that is still live, until freeingDeadline.
-	freeingBytes    uint64
+	// isEvictionExhausted means that writes need more space than the last tick could evict.
+	isEvictionExhausted bool
+	// freeingBytes is the size of the evicted copies that the store is still freeing.
+	freeingBytes uint64
+	// freeingDeadline is mirrorFreeingDelay after the last eviction.
 	freeingDeadline time.Duration
 }
 

@@ -12,12 +12,10 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// Mirrors' copies give way to all other data. Above capacity.CopyLimit the node drops them by
-// itself and reports that. The planner then clears holds_copy, and sets it again once there is room.
-// The copy of a silent owner may be promoted, so it stays up to capacity.RefusalLimit.
-
-// mirrorFreeingTimeout is how long a dropped copy counts as being freed. New data can hide its end.
-const mirrorFreeingTimeout = 30 * time.Second
+// A node drops mirrors' copies by itself and reports that. The planner then clears holds_copy, and sets
+// it again once there is room. The copy of a group that has a complete standby gives way to all other
+// data and reservations, above capacity.CopyLimit. A group's second copy, and the copy of a silent
+// owner, give way only to writes, above getLastResortLimitBytes.
 
 // maxHeartbeatAge is how recently the owner must have been heard for an eviction. It exceeds the
 // time between two ticks, or none might qualify.
@@ -34,10 +32,10 @@ func (e *Engine) isFreeingSpace() bool {
 		return true
 	case e.store.GetClaimedBytes() <= capacity.CopyLimit.GetBytes(usableBytes):
 		return false
-	case s.copyBytes > 0 && s.lastLiveBytes < capacity.RefusalLimit.GetBytes(usableBytes):
-		return true // A tick above that limit drops every copy that it can.
+	case s.freeingBytes > 0, s.copyBytes > 0 && !s.isEvictionExhausted:
+		return true
 	}
-	return e.getTime() < s.freeingDeadline-mirrorFreeingTimeout+mirrorFreeingDelay
+	return e.getTime() < max(s.freeingDeadline, e.classSpace.witnessEviction.deadline)
 }
 
 // maintainMirrors measures, evicts and resumes the node's mirror copies.
@@ -57,9 +55,10 @@ func (e *Engine) maintainMirrors(now time.Duration) {
 	e.measureMirrorCopies(index.mirrors, now)
 }
 
-// compareForEviction orders incomplete copies first, and then the largest.
+// compareForEviction orders the lowest class first, then incomplete copies, and then the largest.
 func compareForEviction(a, b *group) int {
-	return cmp.Or(cmp.Compare(len(b.metadata.Holes), len(a.metadata.Holes)),
+	return cmp.Or(cmp.Compare(a.getMirrorClass(), b.getMirrorClass()),
+		cmp.Compare(len(b.metadata.Holes), len(a.metadata.Holes)),
 		cmp.Compare(b.mirrorCopy.sizeBytes, a.mirrorCopy.sizeBytes), cmp.Compare(a.id, b.id))
 }
 
@@ -82,23 +81,19 @@ func (e *Engine) measureMirrorCopies(mirrors []*group, now time.Duration) {
 
 // evictMirrorCopies drops the first copies of mirrors that cover the store's excess.
 func (e *Engine) evictMirrorCopies(mirrors []*group, now time.Duration) {
-	usage := e.store.GetUsage()
+	s, usage := &e.mirrors, e.store.GetUsage()
+	s.isEvictionExhausted = false
 	// The store frees a dropped copy gradually, which must not cost the other copies.
-	s := &e.mirrors
-	s.freeingBytes -= min(s.freeingBytes, s.lastLiveBytes-min(s.lastLiveBytes, usage.LiveBytes))
-	s.lastLiveBytes = usage.LiveBytes
-	isUrgent := usage.LiveBytes >= capacity.RefusalLimit.GetBytes(usage.UsableBytes)
-	if now >= s.freeingDeadline || isUrgent {
-		s.freeingBytes = 0
-	}
-	limitBytes := capacity.Usage{UsableBytes: usage.UsableBytes}.GetLimitBytes(capacity.ClassFurtherCopy)
-	if usage.LiveBytes <= limitBytes+s.freeingBytes {
+	excessBytes := e.allocator.GetExcessBytes()
+	if excessBytes <= s.freeingBytes {
 		return
 	}
 	for _, g := range slices.SortedFunc(slices.Values(mirrors), compareForEviction) {
+		isUrgent := usage.LiveBytes > e.getLastResortLimitBytes()+s.freeingBytes
 		switch owner := e.peers[g.metadata.Record.Owner.Node]; {
-		case usage.LiveBytes <= limitBytes+s.freeingBytes:
+		case excessBytes <= s.freeingBytes:
 			return
+		case !isUrgent && g.getMirrorClass() != capacity.ClassFurtherCopy:
 		case g.isSuccessor() || g.isReferenceCopy() || !g.canEvictMirrorCopy():
 		case isUrgent || owner == nil || owner.isHeardWithin(maxHeartbeatAge, now):
 			g.evictMirrorCopy(now)
@@ -106,6 +101,7 @@ func (e *Engine) evictMirrorCopies(mirrors []*group, now time.Duration) {
 			return // The owner may just have failed. Its next heartbeat decides, so the order is kept.
 		}
 	}
+	s.isEvictionExhausted = usage.LiveBytes > e.getLastResortLimitBytes()+s.freeingBytes
 }
 
 func (p *peer) isHeardWithin(duration, now time.Duration) bool {
@@ -116,12 +112,18 @@ func (g *group) evictMirrorCopy(now time.Duration) {
 	e := g.engine
 	e.logger.Warn("dropped a mirror's full copy, because other data needs the space", "group", g.id)
 	e.metrics.MirrorFallbackCount++
-	e.mirrors.freeingBytes += g.mirrorCopy.sizeBytes
-	e.mirrors.freeingDeadline = now + mirrorFreeingTimeout
+	sizeBytes := g.mirrorCopy.sizeBytes
+	e.mirrors.freeingBytes += sizeBytes
+	e.mirrors.freeingDeadline = now + mirrorFreeingDelay
+	g.mirrorCopy.sizeBytes, e.mirrors.summedIndex = 0, nil
 	g.mirrorCopy.evictedVersion = g.metadata.Record.Version
 	g.discardData()
 	e.requestMirrorCommit()
 	g.scheduleConfirmation()
+	e.scheduler.SpawnTask(func(task *eventloop.Task) {
+		_ = e.checkStoreError(g.freeEvictedVersions(task)) // After an error, maintenance frees the rest.
+		e.mirrors.freeingBytes -= sizeBytes
+	})
 }
 
 // isSuccessor reports whether the copy is about to become an owner's, and so gives way to nothing.

@@ -14,6 +14,8 @@ type roleIndex struct {
 	evictableMirrors []*group
 	// witnesses includes each former witness that has had a relay pin.
 	witnesses []*group
+	// evictableWitnessCount is the number of full witnesses whose group has a complete standby.
+	evictableWitnessCount int
 	// promotionPeerNames are the followers of the groups whose mirror copy this node holds.
 	promotionPeerNames []string
 	// tailHolders maps the owner of each group of which this node is the standby or the witness
@@ -63,6 +65,9 @@ func (x *roleIndex) addGroup(g *group) {
 	}
 	if role == wire.Role_ROLE_STANDBY || role == wire.Role_ROLE_WITNESS {
 		x.addTailHolders(g.metadata.Record)
+	}
+	if g.membership.GetIsFullWitness() && g.hasCompleteStandby() {
+		x.evictableWitnessCount++
 	}
 	if role == wire.Role_ROLE_WITNESS || g.witnessRelay.pin != nil {
 		x.witnesses = append(x.witnesses, g)

@@ -15,6 +15,9 @@ type spaceQueue struct {
 	isPolling bool
 	// turnBytes is what the current turn may still add.
 	turnBytes int
+	// throttleCount counts the polls that found the store throttled. Each signals throttled.
+	throttleCount uint64
+	throttled     eventloop.Signal
 }
 
 // takeSpace reports whether the caller may add dataBytes to the store now. Otherwise it calls waitForSpace.
@@ -42,6 +45,12 @@ func (e *Engine) awaitSpace(task *eventloop.Task) {
 	}
 }
 
+// sleepUntilThrottled ends after timeout, or as soon as a caller waits for a throttled store.
+func (e *Engine) sleepUntilThrottled(task *eventloop.Task, timeout time.Duration) {
+	q, throttleCount := &e.spaceQueue, e.spaceQueue.throttleCount
+	task.WaitUntil(&q.throttled, timeout, func() bool { return q.throttleCount != throttleCount })
+}
+
 // pollSpace gives one turn. It posts the next, so that a task that was woken adds its data first.
 func (e *Engine) pollSpace() {
 	q := &e.spaceQueue
@@ -49,6 +58,8 @@ func (e *Engine) pollSpace() {
 	case q.waiting.count == 0 || e.isStopped:
 		q.isPolling = false
 	case e.store.IsThrottled():
+		q.throttleCount++
+		q.throttled.NotifyWaiters()
 		e.scheduler.PostAfter(spaceRetryInterval, e.pollSpace)
 	default:
 		q.turnBytes = spaceTurnBytes

@@ -20,12 +20,17 @@ type classSpace struct {
 	// isBackfillPaused means that updateBackfillSpace last returned 0 for the class.
 	isBackfillPaused [capacity.ClassCount]bool
 	optionalCopies
+	witnessEviction witnessEviction
+	// reservingGroups have asked for the reservation of a new copy.
+	reservingGroups   []*group
 	withdrawal        reserveWithdrawal
 	isFilesystemShort bool
 }
 
 func (e *Engine) updateSpaceState() {
 	e.measureClasses()
+	e.updateCopyReservations()
+	e.updateWitnessEviction()
 	e.startEviction()
 	e.logFastestGrower()
 	e.logFilesystemShortage()
@@ -86,7 +91,7 @@ func (e *Engine) getSpaceUsage() capacity.Usage {
 	current, s := e.store.GetUsage(), &e.classSpace
 	usage := s.usage
 	usage.UsableBytes, usage.LiveBytes, usage.UnappliedBytes = current.UsableBytes, current.LiveBytes, current.UnappliedBytes
-	usage.FurtherCopyBytes = e.mirrors.furtherCopyBytes + s.drillBytes
+	usage.FurtherCopyBytes = e.mirrors.furtherCopyBytes + e.mirrors.freeingBytes + s.drillBytes
 	usage.LastResortBytes = e.mirrors.copyBytes - e.mirrors.furtherCopyBytes + s.optionalCopyBytes
 	return usage
 }
@@ -186,7 +191,7 @@ func (g *group) getMaxPieceBytes() int {
 		return 0
 	case g.isSealed():
 		return transfer.BackfillCommitBytes
-	case g.metadata.OptionalCopy.GetIsEvicted():
+	case g.metadata.OptionalCopy.GetIsEvicted(), !g.reserveCopySpace():
 		return 0
 	}
 	return int(min(g.engine.updateBackfillSpace(g.getCopyClass()), transfer.BackfillCommitBytes))

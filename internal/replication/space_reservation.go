@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"slices"
+
 	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -10,8 +12,10 @@ import (
 // large it is, and this file gives it its class.
 
 type groupSpace struct {
-	// reservation is nil unless a copy is in progress.
-	reservation *capacity.Reservation
+	// copyReservation is that of a new copy, and reservation that of a fetch or a catch-up.
+	copyReservation, reservation *capacity.Reservation
+	// isReserving means that the group is in classSpace.reservingGroups.
+	isReserving bool
 }
 
 // getCopyClass returns the priority of the data that the replica lacks.
@@ -41,9 +45,8 @@ func (g *group) getMirrorClass() capacity.Class {
 
 // hasCompleteStandby reports whether the record counts a standby that has reported a whole copy.
 func (g *group) hasCompleteStandby() bool {
-	record := g.metadata.Record
-	standby := record.FindCountedFollower(wire.Role_ROLE_STANDBY)
-	return standby != nil && !record.IsStandbyUnproven && !g.engine.isStoreLost(standby.Member)
+	standby := g.metadata.Record.FindCompleteStandby()
+	return standby != nil && !g.engine.isStoreLost(standby.Member)
 }
 
 // getReservationClass takes the maxFill of a recovery's fetch, or 0 for any other copy.
@@ -90,9 +93,50 @@ func (r transferReplica) ReleaseSpace() {
 
 // measureReclaimableSpace frees the overwritten blocks, and measures the data that the node could evict.
 func (e *Engine) measureReclaimableSpace(task *eventloop.Task) {
+	e.freeOverwrittenBlocks(task, func() bool { return true })
+	e.measureOptionalData(task)
+}
+
+// freeOverwrittenBlocks removes the overwritten blocks from the live bytes, while isNeeded is true.
+func (e *Engine) freeOverwrittenBlocks(task *eventloop.Task, isNeeded func() bool) {
 	var err error
-	for isDone := false; !isDone && err == nil; err = e.checkStoreError(err) {
+	for isDone := false; !isDone && err == nil && isNeeded(); err = e.checkStoreError(err) {
 		task.RunBlocking(func() { isDone, err = e.store.FreeOverwrittenBlocks() })
 	}
-	e.measureOptionalData(task)
+}
+
+// getMissingCopyBytes returns what a new copy has yet to receive, by its source's estimate.
+// It is 0 for a catch-up, and until the source's first reply.
+func (g *group) getMissingCopyBytes() uint64 {
+	if holes := g.metadata.Holes; len(holes) == 0 || holes[0].Start != 0 || g.isSealed() {
+		return 0
+	}
+	progress := g.transfer.GetBackfillProgress()
+	return progress.GetEstimatedTotalBytes() - min(progress.GetEstimatedTotalBytes(), progress.GetTransferredBytes())
+}
+
+// reserveCopySpace reports whether the replica has a reservation for the rest of a new copy, or needs none.
+func (g *group) reserveCopySpace() bool {
+	missingBytes, reservedBytes := g.getMissingCopyBytes(), g.copyReservation.GetRemainingBytes()
+	if missingBytes <= reservedBytes {
+		g.copyReservation.ConsumeBytes(reservedBytes - missingBytes)
+		g.copyReservation.SetClass(g.getCopyClass())
+		return true
+	}
+	if s := &g.engine.classSpace; !g.isReserving {
+		g.isReserving, s.reservingGroups = true, append(s.reservingGroups, g)
+	}
+	g.copyReservation.ReleaseBytes()
+	g.copyReservation, _ = g.engine.allocator.ReserveBytes(g.getCopyClass(), missingBytes)
+	return g.copyReservation != nil
+}
+
+// updateCopyReservations releases the space of the copies that have ended, and offers it to the
+// waiting ones in the order of their first requests.
+func (e *Engine) updateCopyReservations() {
+	s := &e.classSpace
+	s.reservingGroups = slices.DeleteFunc(s.reservingGroups, func(g *group) bool {
+		g.isReserving = !g.reserveCopySpace() || g.copyReservation.GetRemainingBytes() > 0
+		return !g.isReserving
+	})
 }

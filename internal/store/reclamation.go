@@ -30,14 +30,14 @@ func (s *Store) DropPrefix(group GroupID, end Sequence) {
 	s.addMutation(mutation{kind: mutationDropPrefix, group: group, sequence: end})
 }
 
-// FreeDroppedVersions does one bounded step of the work that DropPrefix has left.
+// FreeDroppedVersions does one bounded step of the work that DropPrefix or a cut has left.
 func (s *Store) FreeDroppedVersions(group GroupID) (isDone bool, err error) {
 	if err := s.waitUntilApplied(s.GetPosition()); err != nil {
 		return false, err
 	}
 	err = s.runMaintenance(func() error {
 		r := s.applied.replicas[group]
-		isDone = r == nil || !r.isSweeping()
+		isDone = (r == nil || !r.isSweeping()) && len(s.index.ListDeletedTrees()) == 0
 		if isDone {
 			return nil
 		}

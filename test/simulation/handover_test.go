@@ -81,7 +81,7 @@ func TestOwnerLeavesItsNodeThroughTheMirror(t *testing.T) {
 			c.task.SleepFor(10 * time.Second)
 			c.waitUntilMirrorCompleteIs(false)
 			for _, n := range c.nodes[:c.nodesPerRegion] {
-				c.trimFillerBelow(n, 0, limit) // As the eviction of a large copy would.
+				c.trimFillerBelow(n, 0, limit-1) // As the eviction of a large copy would.
 			}
 			c.requireOnlyHandovers(1)
 			c.drainNode(c.owner)
