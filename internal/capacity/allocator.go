@@ -28,11 +28,20 @@ func (a *Allocator) SumReservedBytes(minClass Class) (sum uint64) {
 	return sum
 }
 
+// HasReservation reports whether a copy of class has space that it has yet to fill.
+func (a *Allocator) HasReservation(class Class) bool { return a.reservedBytes[class] > 0 }
+
 // GetReservableBytes returns the largest reservation that class would get. It is negative if the store
 // is already beyond the limit of such a reservation.
 func (a *Allocator) GetReservableBytes(class Class) int64 {
 	usage := a.getUsage()
-	takenBytes := usage.getRetainedBytes(class) + usage.UnappliedBytes + a.SumReservedBytes(class)
+	retainedBytes := usage.getRetainedBytes(class)
+	if class == ClassRemoteCopy && !a.HasReservation(class) {
+		// A second copy becomes evictable once its group has a remote copy. Two regions that are
+		// full of second copies would wait for each other, so one remote copy at a time takes their space.
+		retainedBytes -= min(retainedBytes, usage.SecondCopyBytes)
+	}
+	takenBytes := retainedBytes + usage.UnappliedBytes + a.SumReservedBytes(class)
 	return int64(usage.getReservationLimitBytes(class)) - int64(takenBytes)
 }
 
@@ -58,7 +67,7 @@ func (a *Allocator) GetWritableBytes(class Class) uint64 {
 func (a *Allocator) GetExcessBytes() uint64 {
 	usage := a.getUsage()
 	takenBytes := usage.LiveBytes + a.SumReservedBytes(ClassFurtherCopy+1)
-	return takenBytes - min(takenBytes, CopyLimit.GetBytes(usage.UsableBytes))
+	return takenBytes - min(takenBytes, EvictionLimit.GetBytes(usage.UsableBytes))
 }
 
 // GetRemainingBytes returns what the copy has yet to fill.

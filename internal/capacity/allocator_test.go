@@ -15,7 +15,7 @@ func expectBytes(t *testing.T, name string, actual, expected uint64) {
 }
 
 func TestReservationLimitsOfTheClasses(t *testing.T) {
-	for class, expected := range [ClassCount]uint64{8, 20, 18, 21, 24, 27, 30} {
+	for class, expected := range [ClassCount]uint64{7, 20, 17, 21, 24, 27, 30} {
 		allocator, _ := createAllocator(80, 10)
 		reservation, missingBytes := allocator.ReserveBytes(Class(class), expected+1)
 		expectBytes(t, "missingBytes", missingBytes, 1)
@@ -53,11 +53,23 @@ func TestHigherClassTakesTheSpaceOfALowerReservation(t *testing.T) {
 
 func TestNewCopyEvictsOnlyFurtherCopies(t *testing.T) {
 	allocator, usage := createAllocator(85, 20)
-	usage.LastResortBytes = 30
+	usage.RebuiltStandbyBytes = 30
 	allocator.ReserveBytes(ClassRemoteCopy, 23)
-	expectBytes(t, "excessBytes", allocator.GetExcessBytes(), 20)
+	expectBytes(t, "excessBytes", allocator.GetExcessBytes(), 21)
 	_, missingBytes := allocator.ReserveBytes(ClassRemoteCopy, 10)
 	expectBytes(t, "missingBytes", missingBytes, 8)
+}
+
+func TestOneRemoteCopyAtATimeTakesTheSpaceOfSecondCopies(t *testing.T) {
+	allocator, usage := createAllocator(85, 0)
+	usage.SecondCopyBytes = 30
+	first, missingBytes := allocator.ReserveBytes(ClassRemoteCopy, 10)
+	expectBytes(t, "missingBytes of the first copy", missingBytes, 0)
+	_, missingBytes = allocator.ReserveBytes(ClassRemoteCopy, 10)
+	expectBytes(t, "missingBytes of the second copy", missingBytes, 15)
+	first.ReleaseBytes()
+	_, missingBytes = allocator.ReserveBytes(ClassRemoteCopy, 10)
+	expectBytes(t, "missingBytes after the release", missingBytes, 0)
 }
 
 func TestCopyThatAddsNothingFitsInFullStore(t *testing.T) {

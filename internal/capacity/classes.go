@@ -46,8 +46,10 @@ type Usage struct {
 	OwnerBytes, StandbyBytes, WitnessBytes uint64
 	// FurtherCopyBytes is the part of LiveBytes that has ClassFurtherCopy.
 	FurtherCopyBytes uint64
-	// LastResortBytes is the other copies that the node can evict. It does so for no new copy.
-	LastResortBytes uint64
+	// SecondCopyBytes is the part that has ClassSecondCopy.
+	SecondCopyBytes uint64
+	// RebuiltStandbyBytes is the standbys that the node can evict. It does so for no new copy.
+	RebuiltStandbyBytes uint64
 }
 
 // GetLimitBytes returns the live bytes of the whole store at which class may add no more.
@@ -61,7 +63,9 @@ func (u Usage) GetLimitBytes(class Class) uint64 {
 		limitBytes := max(GrowthLimit.GetBytes(u.UsableBytes), u.OwnerBytes+u.StandbyBytes+reserveBytes)
 		return min(limitBytes, u.GetLimitBytes(ClassStandby))
 	case ClassStandby:
-		return min(max(FollowerLimit.GetBytes(u.UsableBytes), u.OwnerBytes+reserveBytes), maxBytes)
+		// Rebuilt standbys are evicted only at FollowerLimit, and writes continue meanwhile.
+		limitBytes := FollowerLimit.GetBytes(u.UsableBytes) + u.RebuiltStandbyBytes
+		return min(max(limitBytes, u.OwnerBytes+reserveBytes), maxBytes)
 	case ClassOwner:
 		unusedReserveBytes := reserveBytes - min(reserveBytes, u.StandbyBytes+u.WitnessBytes)
 		return maxBytes - unusedReserveBytes
@@ -77,14 +81,13 @@ func (u Usage) GetLimitBytes(class Class) uint64 {
 func (u Usage) getReservationLimitBytes(class Class) uint64 {
 	switch class {
 	case ClassFurtherCopy, ClassSecondCopy:
-		// A second copy becomes evictable only once its group has a remote copy. If second copies
-		// could take the last space of two regions, neither region could start one.
-		return CopyLimit.GetBytes(u.UsableBytes)
+		return EvictionLimit.GetBytes(u.UsableBytes)
 	case ClassRemoteCopy:
 		return RefusalLimit.GetBytes(u.UsableBytes)
 	case ClassOwner:
 		return OwnerLimit.GetBytes(u.UsableBytes)
 	}
+	u.RebuiltStandbyBytes = 0 // getRetainedBytes has omitted them.
 	return u.GetLimitBytes(class)
 }
 
@@ -95,7 +98,7 @@ func (u Usage) getRetainedBytes(class Class) uint64 {
 		evictableBytes += u.FurtherCopyBytes
 	}
 	if class > ClassSecondCopy {
-		evictableBytes += u.LastResortBytes
+		evictableBytes += u.SecondCopyBytes + u.RebuiltStandbyBytes
 	}
 	return u.LiveBytes - min(u.LiveBytes, evictableBytes)
 }

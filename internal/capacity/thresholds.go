@@ -9,16 +9,24 @@ type Percent uint64
 // Garbage collection needs the rest.
 const Usable Percent = 85
 
-// The thresholds, in ascending order. From FurtherCopyLimit on, each is one levelStep above the last.
+// The thresholds, in ascending order. FurtherCopyLimit, CopyLimit, GrowthLimit and FollowerLimit are
+// one levelStep apart. Each eviction starts one evictionMargin before the limit that it protects.
 const (
 	// PlacementLimit is the fill up to which a node takes any new replica.
 	PlacementLimit Percent = 70
+	// RestartLimit replaces FurtherCopyLimit on a node that has recently dropped a mirror's copy.
+	RestartLimit = EvictionLimit - levelStep
 	// FurtherCopyLimit is the fill that a mirror's copy or a second remote copy may be planned to reach.
 	// It is 72% of the capacity, so it covers a store that is 70% full.
 	FurtherCopyLimit Percent = 85
-	// CopyLimit is the fill that a group's first remote copy may be planned to reach. Above it the node
-	// evicts further copies, and witnesses and owners leave it.
+	// EvictionLimit is the fill above which a node drops mirrors' copies. If that is not enough,
+	// witnesses and owners leave it. A node at this fill can still take a drained node's replica.
+	EvictionLimit = CopyLimit - evictionMargin
+	// CopyLimit is the fill that a group's first remote copy may be planned to reach. Second remote
+	// copies are evicted above it.
 	CopyLimit = FurtherCopyLimit + levelStep
+	// LastResortLimit is the fill above which drills, and copies that their groups need, give way to writes.
+	LastResortLimit = RefusalLimit - evictionMargin
 	// GrowthLimit is the fill at which every new copy pauses, and from which a node refuses new blocks,
 	// first those of the fastest writer.
 	GrowthLimit = CopyLimit + levelStep
@@ -42,6 +50,8 @@ const (
 	// levelStep is the most by which overwritten blocks inflate a store's live bytes, so overwrites
 	// alone cannot take a node from one threshold beyond the next.
 	levelStep Percent = 3
+	// evictionMargin is what writes may add while an eviction runs, before they have to wait for it.
+	evictionMargin Percent = 1
 	// PlacementMargin raises the placement limit to this much above the mean fill of a region.
 	PlacementMargin Percent = 3
 	// RebalancingMargin is how far a node must exceed the placement limit before replicas leave it.
@@ -56,6 +66,14 @@ func (p Percent) GetBytes(totalBytes uint64) uint64 { return totalBytes / 100 * 
 
 // GetFraction returns p as a part of 1.
 func (p Percent) GetFraction() float64 { return float64(p) / 100 }
+
+// GetMirrorCopyLimit returns the fill that a mirror's full copy may be planned to reach.
+func GetMirrorCopyLimit(hasEvictedCopy bool) Percent {
+	if hasEvictedCopy {
+		return RestartLimit
+	}
+	return FurtherCopyLimit
+}
 
 // GetPlacementLimit returns the fill up to which a node has room, given the mean fill of its region.
 // Both are parts of 1.

@@ -16,9 +16,12 @@ func TestThresholdsAscend(t *testing.T) {
 	}{
 		{"PlacementLimit", PlacementLimit},
 		{"PlacementLimit+RebalancingMargin", PlacementLimit + RebalancingMargin},
+		{"RestartLimit", RestartLimit},
 		{"FurtherCopyLimit", FurtherCopyLimit},
 		{"WarningAlert", WarningAlert},
+		{"EvictionLimit", EvictionLimit},
 		{"CopyLimit", CopyLimit},
+		{"LastResortLimit", LastResortLimit},
 		{"CriticalAlert", CriticalAlert},
 		{"GrowthLimit", GrowthLimit},
 		{"FollowerLimit", FollowerLimit},
@@ -30,6 +33,12 @@ func TestThresholdsAscend(t *testing.T) {
 			t.Errorf("%s is %d%%, expected less than %s at %d%%",
 				lower.name, lower.percent, higher.name, higher.percent)
 		}
+	}
+}
+
+func TestOwnersLeaveBetweenTheWarningAndTheLimitOfCopies(t *testing.T) {
+	if EvictionLimit <= WarningAlert || EvictionLimit >= CopyLimit {
+		t.Errorf("EvictionLimit is %d%%, expected between %d%% and %d%%", EvictionLimit, WarningAlert, CopyLimit)
 	}
 }
 

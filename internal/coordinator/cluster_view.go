@@ -45,7 +45,7 @@ func (v *clusterView) GetNode(name string) reconciler.Node {
 		IsCopyPaused:        n.status.GetIsFirstCopyPaused(),
 		IsEvictingWitnesses: n.isEvictingWitnessCopies(),
 		CanEvictWitnessCopy: v.now >= n.nextWitnessEvictionTime,
-		IsEvictingMirrors:   n.status.GetLiveBytes() > capacity.CopyLimit.GetBytes(n.status.GetCapacityBytes()),
+		IsEvictingMirrors:   n.status.GetLiveBytes() > capacity.EvictionLimit.GetBytes(n.status.GetCapacityBytes()),
 	}
 	switch timeouts := &c.options.Cluster.Timeouts; {
 	case n.isHealthy(v.now):
@@ -115,8 +115,11 @@ func (v *clusterView) CanMirror(name string) bool {
 }
 
 func (v *clusterView) CanStoreCopy(name string, role wire.Role) bool {
-	if role == replicaset.Mirror {
+	switch role {
+	case replicaset.Mirror:
 		return v.coordinator.canStoreMirrorCopy(v.coordinator.nodes[name], v.edit.record, v.now)
+	case replicaset.Witness:
+		return v.batch.CanStoreFurtherCopy(name, v.edit.record)
 	}
 	return v.batch.CanStoreCopy(name, v.edit.record)
 }

@@ -50,7 +50,8 @@ func (c *Coordinator) canStoreMirrorCopy(n *node, record *wire.GroupRecord, now 
 	if record.FindCompleteStandby() == nil && sizeBytes > 0 {
 		mirrorBytes = assigned.secondCopyBytes + sizeBytes
 	}
-	return uint64(otherBytes+mirrorBytes) <= capacity.FurtherCopyLimit.GetBytes(n.status.CapacityBytes)
+	limit := capacity.GetMirrorCopyLimit(n.status.HasEvictedMirrorCopy)
+	return uint64(otherBytes+mirrorBytes) <= limit.GetBytes(n.status.CapacityBytes)
 }
 
 // sumMirrorCopyBytes returns the size of the mirror copies of n once they are complete.

@@ -106,19 +106,25 @@ func (e *Engine) isEvicting() bool {
 	return s.isEvictionRunning || (s.hasEvictableCopy || s.hasEvictableDrill) && e.mustEvictOptionalData()
 }
 
-// getLastResortLimitBytes returns the live bytes above which a copy that its group needs gives way
-// to writes. It leaves the eviction one percent before the first write would have to wait.
-func (e *Engine) getLastResortLimitBytes() uint64 {
-	return (capacity.RefusalLimit - 1).GetBytes(e.store.GetUsableBytes())
-}
-
 // mustEvictOptionalData reports whether writes need more space than the mirrors' copies can free.
 func (e *Engine) mustEvictOptionalData() bool {
+	s, usage := &e.classSpace, e.store.GetUsage()
 	mirrorBytes := e.mirrors.freeingBytes
-	if !e.mirrors.isEvictionExhausted && !e.classSpace.hasEvictableDrill {
+	if !e.mirrors.isEvictionExhausted && !s.hasEvictableDrill {
 		mirrorBytes += e.mirrors.copyBytes
 	}
-	return e.store.GetUsage().LiveBytes > e.getLastResortLimitBytes()+mirrorBytes
+	limit := capacity.LastResortLimit
+	if !s.hasEvictableDrill && e.isShortOnlyForOptionalCopies() {
+		limit = capacity.FollowerLimit
+	}
+	return usage.LiveBytes > limit.GetBytes(usage.UsableBytes)+mirrorBytes
+}
+
+// isShortOnlyForOptionalCopies reports whether their eviction would end any shortage. The node then
+// refuses no growth, and keeps them for as long as it can: each overwrite of an evicted copy is new data.
+func (e *Engine) isShortOnlyForOptionalCopies() bool {
+	copyBytes, usage := e.classSpace.optionalCopyBytes, e.store.GetUsage()
+	return copyBytes > 0 && !isShortOfSpace(usage.LiveBytes-min(usage.LiveBytes, copyBytes), usage.UsableBytes)
 }
 
 // startEviction closes drills and then drops optional copies, one after another, until the store is below their limit.
@@ -138,8 +144,8 @@ func (e *Engine) startEviction() {
 	s.isEvictionRunning = true
 	e.scheduler.SpawnTask(func(task *eventloop.Task) {
 		defer func() { s.isEvictionRunning = false }()
-		deadline := e.getTime() + mirrorFreeingDelay // Under load, new overwrites never end.
-		e.freeOverwrittenBlocks(task, func() bool { return e.mustEvictOptionalData() && e.getTime() < deadline })
+		e.measureOptionalData(task)
+		e.awaitFreedVersions(task)
 		for e.mustEvictOptionalData() {
 			var g *group
 			if drills := e.measureDrills(task); len(drills) > 0 {
@@ -151,8 +157,19 @@ func (e *Engine) startEviction() {
 			if g == nil || e.checkStoreError(g.freeEvictedVersions(task)) != nil {
 				return
 			}
+			e.measureOptionalData(task)
 		}
 	})
+}
+
+// awaitFreedVersions returns once the live bytes need no eviction, or after mirrorFreeingDelay. An
+// overwritten version is live until the replica's horizon has passed it and the index has freed it.
+func (e *Engine) awaitFreedVersions(task *eventloop.Task) {
+	deadline := e.getTime() + mirrorFreeingDelay
+	isNeeded := func() bool { return e.mustEvictOptionalData() && e.getTime() < deadline }
+	for e.freeOverwrittenBlocks(task, isNeeded); isNeeded(); e.freeOverwrittenBlocks(task, isNeeded) {
+		task.SleepFor(tickInterval)
+	}
 }
 
 // evictCopy drops the optional part of the replica.

@@ -22,7 +22,7 @@ func (g *group) findLastHeldSnapshot() (last store.Sequence) {
 func (r transferReplica) MeasureEvictableBytes(task *eventloop.Task) int64 {
 	r.engine.measureReclaimableSpace(task)
 	usage := r.engine.getSpaceUsage()
-	return int64(usage.FurtherCopyBytes + usage.LastResortBytes)
+	return int64(usage.FurtherCopyBytes + usage.SecondCopyBytes + usage.RebuiltStandbyBytes)
 }
 
 // ListSnapshotPins implements transfer.Replica.

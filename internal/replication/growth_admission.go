@@ -97,8 +97,11 @@ func (o *owner) findLocalGrowthSpace(dataBytes uint64) store.SpaceState {
 	return state
 }
 
-// hasGrowthReserve is false on a node with one group, where a reserve would serve nobody.
-func (e *Engine) hasGrowthReserve() bool { return len(e.groups) > 1 }
+// hasGrowthReserve is false on a node with one group, where a reserve would serve nobody, and
+// while an eviction can restore the whole reserve.
+func (e *Engine) hasGrowthReserve() bool {
+	return len(e.groups) > 1 && !e.isShortOnlyForOptionalCopies()
+}
 
 // findRemoteGrowthSpace requires space on one remote follower. A full standby sends every group's
 // overwrites to its witness, so a tenant may not fill one that other tenants use.

@@ -14,12 +14,19 @@ import (
 
 // A node drops mirrors' copies by itself and reports that. The planner then clears holds_copy, and sets
 // it again once there is room. The copy of a group that has a complete standby gives way to all other
-// data and reservations, above capacity.CopyLimit. A group's second copy, and the copy of a silent
-// owner, give way only to writes, above getLastResortLimitBytes.
+// data and reservations, above capacity.EvictionLimit. A group's second copy, and the copy of a silent
+// owner, give way only to writes, above capacity.LastResortLimit.
 
 // maxHeartbeatAge is how recently the owner must have been heard for an eviction. It exceeds the
 // time between two ticks, or none might qualify.
 const maxHeartbeatAge = tickInterval * 3 / 2
+
+// mirrorRestartPeriod is how long capacity.RestartLimit applies after a copy is freed.
+const mirrorRestartPeriod = 24 * time.Hour
+
+func (e *Engine) hasEvictedMirrorCopy(now time.Duration) bool {
+	return e.mirrors.freeingDeadline != 0 && now < e.mirrors.freeingDeadline+mirrorRestartPeriod
+}
 
 // mirrorFreeingDelay is the time that the store gets to start freeing a dropped copy.
 const mirrorFreeingDelay = time.Second
@@ -30,7 +37,7 @@ func (e *Engine) isFreeingSpace() bool {
 	switch {
 	case e.isEvicting():
 		return true
-	case e.store.GetClaimedBytes() <= capacity.CopyLimit.GetBytes(usableBytes):
+	case e.store.GetClaimedBytes() <= capacity.EvictionLimit.GetBytes(usableBytes):
 		return false
 	case s.freeingBytes > 0, s.copyBytes > 0 && !s.isEvictionExhausted:
 		return true
@@ -88,8 +95,9 @@ func (e *Engine) evictMirrorCopies(mirrors []*group, now time.Duration) {
 	if excessBytes <= s.freeingBytes {
 		return
 	}
+	lastResortBytes := capacity.LastResortLimit.GetBytes(usage.UsableBytes)
 	for _, g := range slices.SortedFunc(slices.Values(mirrors), compareForEviction) {
-		isUrgent := usage.LiveBytes > e.getLastResortLimitBytes()+s.freeingBytes
+		isUrgent := usage.LiveBytes > lastResortBytes+s.freeingBytes
 		switch owner := e.peers[g.metadata.Record.Owner.Node]; {
 		case excessBytes <= s.freeingBytes:
 			return
@@ -101,7 +109,7 @@ func (e *Engine) evictMirrorCopies(mirrors []*group, now time.Duration) {
 			return // The owner may just have failed. Its next heartbeat decides, so the order is kept.
 		}
 	}
-	s.isEvictionExhausted = usage.LiveBytes > e.getLastResortLimitBytes()+s.freeingBytes
+	s.isEvictionExhausted = usage.LiveBytes > lastResortBytes+s.freeingBytes
 }
 
 func (p *peer) isHeardWithin(duration, now time.Duration) bool {

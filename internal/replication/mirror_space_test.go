@@ -12,7 +12,7 @@ func TestSuccessorKeepsItsCopyAboveTheMirrorCopyLimit(t *testing.T) {
 	m := startTestMirror(t)
 	m.receiveWrites(5, 5)
 	m.changeRecord(func(record *wire.GroupRecord) { record.Followers[0].IsSuccessor = true })
-	m.fillStore(capacity.CopyLimit + 2)
+	m.fillStore(capacity.EvictionLimit + 2)
 	m.engine.maintainMirrors(0)
 	m.expectRanges(0, 5)
 }
@@ -21,7 +21,7 @@ func TestSuccessorKeepsItsCopyAboveTheMirrorCopyLimit(t *testing.T) {
 func TestCopyIsEvictedWhenHeartbeatsCoincideWithTicks(t *testing.T) {
 	m := startTestMirror(t)
 	m.receiveWrites(5, 5)
-	m.fillStore(capacity.CopyLimit + 1)
+	m.fillStore(capacity.EvictionLimit + 1)
 	m.engine.getPeer("owner").noteContact(0)
 	m.engine.maintainMirrors(tickInterval + time.Millisecond)
 	if m.end != 0 {

@@ -248,7 +248,7 @@ func TestMirrorHorizonFollowsStoredRecords(t *testing.T) {
 func TestMirrorWithoutSpaceFallsBackToItsTail(t *testing.T) {
 	m := startTestMirror(t)
 	m.receiveWrites(5, 3)
-	m.fillStore(capacity.CopyLimit + 1)
+	m.fillStore(capacity.EvictionLimit + 1)
 	m.engine.maintainMirrors(0)
 	m.receiveWrites(6, 3)
 	m.expectRanges(0, 0, 3, 6)
@@ -261,7 +261,7 @@ func TestMirrorWithoutSpaceFallsBackToItsTail(t *testing.T) {
 func TestMirrorDoesNotEvictUnconfirmedRecords(t *testing.T) {
 	m := startTestMirror(t)
 	m.receiveWrites(5, 3)
-	m.fillStore(capacity.RefusalLimit)
+	m.fillStore(capacity.LastResortLimit)
 	m.restartAfterPowerLoss()
 	m.engine.maintainMirrors(0)
 	m.expectRanges(0, 5)
@@ -271,7 +271,7 @@ func TestSealedMirrorKeepsItsCopy(t *testing.T) {
 	m := startTestMirror(t)
 	m.receiveWrites(5, 3)
 	m.sealEpoch()
-	m.fillStore(capacity.RefusalLimit)
+	m.fillStore(capacity.LastResortLimit)
 	m.engine.maintainMirrors(0)
 	m.expectRanges(0, 5)
 	m.changeRecord(func(record *wire.GroupRecord) { record.LocalCopies, record.Followers[0].HoldsCopy = 1, false })
@@ -313,7 +313,7 @@ func TestEvictionCountsTheBytesThatAreBeingFreed(t *testing.T) {
 	m.changeRecord(func(record *wire.GroupRecord) { record.Id, record.Volumes[0].Name = 1, "small" })
 	m.startStream(0, 0)
 	m.receiveWrites(5, 5)
-	m.fillStore(capacity.CopyLimit + 1)
+	m.fillStore(capacity.EvictionLimit + 1)
 	m.engine.maintainMirrors(0)
 	m.engine.maintainMirrors(tickInterval)
 	if large.end != 0 || m.end != 5 {

@@ -65,8 +65,11 @@ func (e *Engine) measureClasses() {
 		if err != nil {
 			return
 		}
-		s.usage = capacity.Usage{OwnerBytes: usage.LiveBytes}
+		s.usage, s.optionalCopyBytes = capacity.Usage{OwnerBytes: usage.LiveBytes}, 0
 		for index, g := range followers {
+			if g.isCopyEvictable() {
+				s.optionalCopyBytes += dataBytes[index]
+			}
 			s.usage.OwnerBytes -= min(s.usage.OwnerBytes, dataBytes[index])
 			if g.holdsRemoteCopy() {
 				s.usage.StandbyBytes += dataBytes[index]
@@ -92,7 +95,7 @@ func (e *Engine) getSpaceUsage() capacity.Usage {
 	usage := s.usage
 	usage.UsableBytes, usage.LiveBytes, usage.UnappliedBytes = current.UsableBytes, current.LiveBytes, current.UnappliedBytes
 	usage.FurtherCopyBytes = e.mirrors.furtherCopyBytes + e.mirrors.freeingBytes + s.drillBytes
-	usage.LastResortBytes = e.mirrors.copyBytes - e.mirrors.furtherCopyBytes + s.optionalCopyBytes
+	usage.SecondCopyBytes, usage.RebuiltStandbyBytes = e.mirrors.copyBytes-e.mirrors.furtherCopyBytes, s.optionalCopyBytes
 	return usage
 }
 

@@ -140,3 +140,12 @@ func (e *Engine) updateCopyReservations() {
 		return !g.isReserving
 	})
 }
+
+// isRemoteCopyPaused reports whether the node lacks the space for a group's first remote copy, and
+// does not merely build one after another.
+func (e *Engine) isRemoteCopyPaused() bool {
+	const class = capacity.ClassRemoteCopy
+	isWaiting := func(g *group) bool { return g.copyReservation == nil && g.getCopyClass() == class }
+	return e.updateBackfillSpace(class) == 0 ||
+		!e.allocator.HasReservation(class) && slices.ContainsFunc(e.classSpace.reservingGroups, isWaiting)
+}

@@ -27,7 +27,7 @@ func (c *testCluster) resizeNode(name string, capacityBytes config.ByteSize) {
 func TestReplicasLeaveAFillingNode(t *testing.T) {
 	markParallel(t)
 	const volumeCount, totalChunkCount = 32, 128
-	maxFill := capacity.CopyLimit.GetFraction()
+	maxFill := capacity.EvictionLimit.GetFraction()
 	requirePrograms(t, "qemu-io")
 	for name, test := range map[string]struct {
 		region, standbyRegion, localCopies string

@@ -3176,15 +3176,12 @@
       old: "case s != o.standby ||"
       new: "case true ||"
 - name: marginal-mirror-copy-rebuilt
-  rule: A mirror's copy starts only well below the fill at which it is evicted
+  rule: A node that has dropped a mirror's copy starts new ones below a lower limit
   test: TestMarginalMirrorCopyIsNotRebuiltAfterItsEviction
   edits:
     - file: internal/capacity/thresholds.go
-      old: "FurtherCopyLimit Percent = 85"
-      new: "FurtherCopyLimit Percent = 87"
-    - file: internal/capacity/thresholds.go
-      old: "CopyLimit = FurtherCopyLimit + levelStep"
-      new: "CopyLimit = FurtherCopyLimit + 1"
+      old: "if hasEvictedCopy {"
+      new: "if false {"
 - name: takeover-keeps-connections
   rule: A change of attachments closes the connections that it excludes
   test: TestSeeds

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/internal/wire"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // Scenarios in which north is lost, west rebuilds the group's copy, and that node then fills up.
@@ -67,7 +67,7 @@ func TestEvictedCopyLeavesTheVolumeDegraded(t *testing.T) {
 					Region: regionNames[regions[0]], StandbyRegion: regionNames[regions[1]],
 				})
 				c.rebuildGroupOnWitness(untilEnd)
-				c.growUntil(growing, c.witness, 92)
+				c.growUntil(growing, c.witness, 96)
 				c.requirePath(evictionPath)
 				protection := c.getListedVolume().Protection
 				c.returnNorthWithoutBackfill()
@@ -103,7 +103,7 @@ func TestRebuiltCopyIsKeptOnceItHasTheOnlyRemoteCopyOfARange(t *testing.T) {
 		}
 		c.restoreBackup(replaced, vfs.NewMemory())
 		c.task.SleepFor(2 * lossWindow)
-		c.fillNodeUntil(rebuilt, 90)
+		c.fillNodeUntil(rebuilt, uint64(capacity.FollowerLimit)+1)
 		c.task.SleepFor(2 * lossWindow)
 		c.returnNorthWithoutBackfill()
 		c.requireWholeRemoteChain()
@@ -115,15 +115,15 @@ func TestRebuiltCopyIsKeptWhileItsOwnerIsSilent(t *testing.T) {
 		c.rebuildOnWitness(untilEnd)
 		c.cutRegionPower(east, untilEnd)
 		c.task.SleepFor(2 * lossWindow)
-		c.fillNodeUntil(c.witness, 90)
+		c.fillNodeUntil(c.witness, uint64(capacity.FollowerLimit)+1)
 		if c.task.SleepFor(2 * lossWindow); !c.hasWholeLog(c.witness) {
 			c.reportFailure("the only running replica holds %v", c.witness.instance.getReplica(c.group).Ranges)
 		}
 	})
 }
 
-// As a standby, the node would accept these overwrites up to 94% of its capacity.
-func TestOverwritesSucceedAfterEviction(t *testing.T) {
+// After an eviction the node would be a witness, which refuses these overwrites from 91%.
+func TestOverwritesSucceedOnNearlyFullRebuiltStandby(t *testing.T) {
 	runScenario(t, 1, 3*time.Second, func(c *scenario) {
 		growing := c.createGrowingGroup()
 		c.rebuildOnWitness(untilEnd)
@@ -138,6 +138,6 @@ func TestOverwritesSucceedAfterEviction(t *testing.T) {
 			connection.closeConnection()
 			c.task.SleepFor(300 * time.Millisecond)
 		}
-		knownissue.ExpectFailure(t, "Overwrites can fail after a region's loss on nearly full nodes", err)
+		c.requireSuccess(err)
 	})
 }

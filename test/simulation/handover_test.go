@@ -71,7 +71,7 @@ func TestOwnerLeavesItsNodeThroughTheMirror(t *testing.T) {
 		},
 		"drain in a region that has evicted its mirror copies": func(c *scenario) {
 			// The owner would leave a node that reached the limit long before the others.
-			const limit = capacity.CopyLimit
+			const limit = capacity.EvictionLimit
 			for _, percent := range []capacity.Percent{limit - 1, limit} {
 				for _, n := range c.nodes[:c.nodesPerRegion] {
 					c.fillNodeExactly(n, percent)
@@ -80,14 +80,11 @@ func TestOwnerLeavesItsNodeThroughTheMirror(t *testing.T) {
 			}
 			c.task.SleepFor(10 * time.Second)
 			c.waitUntilMirrorCompleteIs(false)
-			for _, n := range c.nodes[:c.nodesPerRegion] {
-				c.trimFillerBelow(n, 0, limit-1) // As the eviction of a large copy would.
-			}
 			c.requireOnlyHandovers(1)
 			c.drainNode(c.owner)
 		},
 		"drain with room only on a third node": func(c *scenario) {
-			c.fillNodeExactly(c.findFollower(wire.Role_ROLE_MIRROR), capacity.RefusalLimit)
+			c.fillNodeExactly(c.findFollower(wire.Role_ROLE_MIRROR), capacity.LastResortLimit)
 			c.waitUntilMirrorCompleteIs(false)
 			c.drainNode(c.owner)
 		},

@@ -45,10 +45,10 @@ func TestMirrorKeepsItsCopyWhileTheOwnerIsSilent(t *testing.T) {
 	runScenario(t, 2, time.Minute, func(c *scenario) {
 		c.callFaultPercent = 0 // A lost call adds its timeout to the promotion time.
 		mirror := c.waitUntilMirrorComplete()
-		c.fillNodeExactly(mirror, capacity.CopyLimit-1)
+		c.fillNodeExactly(mirror, capacity.EvictionLimit-1)
 		c.stopNode(c.owner)
 		c.task.SleepFor(200 * time.Millisecond)
-		c.fillNodeExactly(mirror, capacity.CopyLimit)
+		c.fillNodeExactly(mirror, capacity.EvictionLimit)
 		c.requireWritableOn(mirror, maxPromotionTime)
 	})
 }
@@ -59,7 +59,7 @@ func TestCopyOfSilentOwnerIsEvictedBeforeWritesNeedItsSpace(t *testing.T) {
 		c.incrementFor(&c.quorum.outageCount, untilEnd)
 		c.network.isCallLost = func(*node, *wire.NodeRequest) bool { return true }
 		c.stopNode(c.owner)
-		c.fillNodeExactly(mirror, capacity.RefusalLimit)
+		c.fillNodeExactly(mirror, capacity.LastResortLimit)
 		c.task.SleepFor(500 * time.Millisecond)
 		if end := getReplicaEnd(mirror.instance.store.GetReplica(c.group.id)); end != 0 {
 			c.reportFailure("the mirror's copy ends at sequence %d, expected no copy", end)
@@ -149,14 +149,14 @@ func TestMirrorCopyGivesItsSpaceToWrites(t *testing.T) {
 func TestMarginalMirrorCopyIsNotRebuiltAfterItsEviction(t *testing.T) {
 	runScenario(t, 2, time.Minute, func(c *scenario) {
 		mirror := c.waitUntilMirrorComplete()
-		c.fillNodeExactly(mirror, capacity.CopyLimit)
+		c.fillNodeExactly(mirror, capacity.EvictionLimit)
 		c.waitUntilTrue("the record has no mirror copy", func() bool { return !c.hasMirrorCopy() })
 		c.task.SleepFor(5 * time.Second)
-		c.trimFillerBelow(mirror, 0, capacity.CopyLimit-2)
+		c.trimFillerBelow(mirror, 0, capacity.FurtherCopyLimit)
 		if c.task.SleepFor(20 * time.Second); c.hasMirrorCopy() {
-			c.reportFailure("the copy was rebuilt above %d%%", capacity.FurtherCopyLimit)
+			c.reportFailure("the copy was rebuilt above %d%%", capacity.RestartLimit)
 		}
-		c.trimFillerBelow(mirror, 1<<20, capacity.FurtherCopyLimit)
+		c.trimFillerBelow(mirror, 1<<20, capacity.RestartLimit)
 		c.waitUntilMirrorComplete()
 	})
 }

@@ -20,8 +20,8 @@ import (
 
 // Arguments of fillNode that exceed a threshold by one point.
 const (
-	mirrorEvictionPercent = uint64(capacity.CopyLimit) + 1
-	urgentFillPercent     = uint64(capacity.CopyLimit) + 1
+	mirrorEvictionPercent = uint64(capacity.EvictionLimit) + 1
+	urgentFillPercent     = uint64(capacity.EvictionLimit) + 1
 )
 
 // fillNode begins to fill percent of the node's store, slowly enough that it overshoots by one append at most.
@@ -115,8 +115,8 @@ func TestOwnerLeavesOnlyNearlyFullNode(t *testing.T) {
 func TestNothingMovesInRegionWithoutRoom(t *testing.T) {
 	runScenario(t, 2, time.Minute, func(c *scenario) {
 		for _, n := range c.nodes {
-			// urgentFillPercent exceeds CopyStartLimit, above which no copy can start at all.
-			c.fillNode(n, uint64(capacity.CopyLimit))
+			// urgentFillPercent exceeds CopyLimit, above which no copy can start at all.
+			c.fillNode(n, uint64(capacity.EvictionLimit))
 		}
 		c.requireStableRecord()
 	})

@@ -268,7 +268,7 @@ func TestWitnessCopyIsEvictedBeforeItsNodeRefusesWrites(t *testing.T) {
 		c.fillNodeUntil(c.witness, 80)
 		for index := range volumes {
 			usage := c.witness.instance.store.GetUsage()
-			if usage.LiveBytes > capacity.CopyLimit.GetBytes(usage.UsableBytes) {
+			if usage.LiveBytes > capacity.LastResortLimit.GetBytes(usage.UsableBytes) {
 				break
 			}
 			c.applyToVolumes(c.group, nbd.CommandWrite, volumes[index:index+1])

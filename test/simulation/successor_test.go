@@ -16,7 +16,7 @@ func (c *scenario) leaveRoomOnlyForSuccessor() {
 			c.fillNodeExactly(n, capacity.FurtherCopyLimit)
 		}
 	}
-	c.fillNodeExactly(c.findFollower(wire.Role_ROLE_MIRROR), capacity.RefusalLimit)
+	c.fillNodeExactly(c.findFollower(wire.Role_ROLE_MIRROR), capacity.LastResortLimit)
 	c.waitUntilMirrorCompleteIs(false)
 }
 

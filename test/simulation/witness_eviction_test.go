@@ -1,13 +1,11 @@
 package simulation
 
 import (
-	"errors"
 	"testing"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/nbd"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // The filler and the writer need 85% of the node, and the evictable copy has another 20%.
@@ -25,27 +23,14 @@ func TestFastWriterGetsTheSpaceOfAWitnessCopy(t *testing.T) {
 		c.fillNodeUntil(c.witness, 80)
 		c.requireWitnessCopy()
 
-		var writeError error
-		unwritten := g.record.Volumes
-		for ; len(unwritten) > 0; unwritten = unwritten[1:] {
-			connection := c.openVolume(c.witness, g, unwritten[0])
+		for _, volume := range g.record.Volumes {
+			connection := c.openVolume(c.witness, g, volume)
 			c.requireSuccess(c.awaitConnection(c.task, connection))
 			write := c.submitRequest(connection, nbd.Request{Command: nbd.CommandWrite, Length: maxVolumeBytes})
-			writeError = c.awaitOperation(c.task, write)
+			c.requireSuccess(c.awaitOperation(c.task, write))
 			connection.closeConnection()
-			if errors.Is(writeError, nbd.ErrNoSpace) {
-				break
-			}
-			c.requireSuccess(writeError)
 		}
-		knownissue.ExpectFailure(t, "A fast writer can fail before a second remote copy is evicted", writeError)
-
-		c.waitUntilTrue("the copy's space is free", func() bool {
-			usage := c.witness.instance.store.GetUsage()
-			return usage.LiveBytes < usage.UsableBytes/100*80
-		})
 		c.requirePath("is_full_witness becomes false")
-		c.applyToVolumes(g, nbd.CommandWrite, unwritten)
 		c.applyToVolumes(g, nbd.CommandTrim, g.record.Volumes)
 		c.applyToVolumes(c.group, nbd.CommandTrim, copiedVolumes)
 	})

@@ -87,7 +87,7 @@ func (s *departureSearch) relieveNode(n *candidate) {
 		return
 	}
 	n.excessSearchNumber = cmp.Or(n.excessSearchNumber, s.fleet.balance.searchNumber)
-	urgentFill := capacity.CopyLimit.GetFraction()
+	urgentFill := capacity.EvictionLimit.GetFraction()
 	remainingBytes := max(int64(n.Status.LiveBytes)-n.releasingBytes, n.getAssignedBytes())
 	limitBytes := int64(min(limit, urgentFill) * n.getCapacity())
 	isRelieved := func(sum Load) bool {
