@@ -426,3 +426,13 @@ A model that wrote none of these changes compared each with its earlier form.
 ## A report that waits for its mirror
 
 `TestMirrorRepairsLostWriteAfterRebuildDelay` waited for a `complete` report while the old owner had restarted and its mirror was down. That answer is wrong if the owner's disk was restored, which only the mirror can tell. The test now waits for the same facts in the record: the whole list and its second copy. It also requires `open` until the mirror returns, and `complete` afterwards. This change has had no independent review.
+## The allocator's limits
+
+A rebuilt standby is now evicted at 94% instead of 89%. These changes have had no independent review.
+
+| Test | Change |
+|---|---|
+| `TestEvictedCopyLeavesTheVolumeDegraded` | Grows the node to 96% instead of 92%, and still requires the eviction |
+| `TestRebuiltCopyIsKeptOnceItHasTheOnlyRemoteCopyOfARange`, `TestRebuiltCopyIsKeptWhileItsOwnerIsSilent` | Fill the node to 95% instead of 90%. At 90% they would pass without their rules |
+| `TestOverwritesSucceedAfterEviction` | Is `TestOverwritesSucceedOnNearlyFullRebuiltStandby`, with the same workload, and requires success |
+| `TestFastWriterGetsTheSpaceOfAWitnessCopy` | Requires the success of every write, and so repeats none |

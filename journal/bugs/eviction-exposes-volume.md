@@ -14,4 +14,4 @@
 
 Recording the evicted prefix as the former standby's `retained_end` would also have corrected the state. It was rejected, because it attributes the replaced witness's ranges to another store.
 
-**Open.** The `ENOSPC` remains. After the eviction the node is a witness, for which each overwrite is new data and is refused from 91%. As a standby, it would have accepted them up to 94%. That needs one allocator that reserves a copy's space. `TestOverwritesSucceedAfterEviction` is an expected failure.
+**The `ENOSPC` had its own cause.** After the eviction the node is a witness, for which each overwrite is new data and is refused from 91%. The node now [keeps a rebuilt standby up to 94%](../space-allocator.md#a-rebuilt-standby). `TestOverwritesSucceedOnNearlyFullRebuiltStandby` failed before.
