@@ -41,3 +41,15 @@ func TestWritesWaitOnlyWhileAMirrorCopyGivesWay(t *testing.T) {
 		}
 	}
 }
+
+func TestSecondCopyGivesWayOnlyToWrites(t *testing.T) {
+	for fill, expectedEnd := range map[capacity.Percent]uint64{capacity.CopyLimit: 5, capacity.RefusalLimit: 0} {
+		m := startTestMirror(t)
+		m.receiveWrites(5, 5)
+		m.changeRecord(func(record *wire.GroupRecord) { record.IsStandbyUnproven = true })
+		m.fillStore(fill)
+		if m.engine.maintainMirrors(0); uint64(m.end) != expectedEnd {
+			t.Errorf("at %d%% the copy ends at sequence %d, expected %d", fill, m.end, expectedEnd)
+		}
+	}
+}

@@ -48,6 +48,8 @@ func startTestMirrorWithCapacity(t *testing.T, capacityBytes uint64) *testMirror
 		Owner: &wire.Member{Node: "owner"}, Volumes: []*wire.VolumeRecord{{Id: 1}}, LastVolumeId: 1,
 		Followers: []*wire.Follower{{
 			Member: &wire.Member{Node: "mirror"}, Role: wire.Role_ROLE_MIRROR, Number: 1, HoldsCopy: true,
+		}, {
+			Member: &wire.Member{Node: "standby"}, Role: wire.Role_ROLE_STANDBY, Number: 2,
 		}},
 	}}
 	m.restartAfterPowerLoss()
