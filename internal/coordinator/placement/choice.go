@@ -31,9 +31,6 @@ func (b *Batch) FindNode(request Request) string {
 // FindCopyNode returns the node for a standby: one with room, or else one that can store the copy,
 // or else "".
 func (b *Batch) FindCopyNode(request Request) string {
-	if name := b.findRebuildNode(request); name != "" {
-		return name
-	}
 	if name := b.findSpareNode(request); name != "" {
 		return name
 	}
