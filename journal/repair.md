@@ -43,6 +43,21 @@ On a quiet machine, `scripts/measure-rebuild` with 16 volumes at 80 ms gave 287 
 
 A node with clients reads one chunk of 512 KiB at a time for each backfill, and adds 512 KiB to a commit. In one run at 1,000 commits/s, a mirror's rebuild ran at 186 MB/s. It raised the commit median from 2.0 to 4.0 ms, and p99 from 7.9 to 12.2 ms.
 
+## The nodes that rebuild a lost one
+
+A lost node's copies are not confined to its own partners. Each group chooses among the partners of its owner, and those owners differ. With 16 nodes in a region, 14 or 15 receive mirrors, but only 6 receive standbys.
+
+The fleet model sums the bytes that each disk reads and writes. The busiest disk then bounds the rebuild. These are three lost nodes, with 83 skewed volumes for each owner:
+
+| Destination of a standby | Rate in disks, 4 nodes | 16 nodes | Nodes that receive standbys | Most peers of an owner |
+|---|---|---|---|---|
+| A partner of the owner (chosen) | 1.56 to 1.79 | 5.50 to 6.25 | 6 | 16 before the loss |
+| Any node, once a partner has a twelfth of the copies | 1.56 to 1.74 | 5.62 to 6.46 | 11 or 12 | 23 or 24 |
+
+Wrong guess: that those 6 nodes limit the rebuild. The other destinations also read and write the mirrors, so the mean fell from 6.0 to 5.9 disks, and the extra peers would have stayed. The commit "Try rebuilding a lost node's standbys beyond the owners' partners" has that variant. `TestLostNodeIsRebuiltByManyNodes` requires a factor of three from 4 to 16 nodes.
+
+The factor has not been measured on processes. A local cluster with 48 nodes overloaded its four cores, and gave no result.
+
 ## Verification
 
 The steps of the first snapshot also sum every later pinned state at or below the horizon (`digest_pass.go`). Each version is hashed once. A request that lists all states was rejected, since the cached sums need no new message and also serve an owner of 91abe14. A verification that reads the data still walks the index for each state. The gain in CPU time was not measured.
@@ -60,5 +75,3 @@ The relay and a recovery's fetch share `scanHole` and the hole's cursor with the
 | `saveScanProgress` | A witness can offer a prefix of a hole. Chunks with fixed sequences would express that, but change the stored `Hole` |
 
 Merging them would rewrite the path of every failover, and was not attempted.
-
-A replacement node is still one of the owner's partners if any has room.

@@ -29,6 +29,21 @@ type nodeLoss struct {
 	maxPromotedShare float64
 }
 
+// getDiskMultiple returns the rebuild's rate as a multiple of one disk's, if each disk reads and
+// writes the same number of bytes a second in all.
+func (l *nodeLoss) getDiskMultiple() float64 {
+	diskBytes := map[string]int64{}
+	for _, sizes := range []map[string]int64{
+		l.mirrors.sentBytes, l.mirrors.receivedBytes, l.standbys.sentBytes, l.standbys.receivedBytes,
+	} {
+		for name, sizeBytes := range sizes {
+			diskBytes[name] += sizeBytes
+		}
+	}
+	maxDiskBytes := slices.Max(slices.Collect(maps.Values(diskBytes)))
+	return float64(l.mirrors.totalBytes+l.standbys.totalBytes) / float64(maxDiskBytes)
+}
+
 func newLoadedFleetModel(t testing.TB, nodeCount, volumesPerRegion int) *fleetModel {
 	m, random := newFleetModel(t, nodeCount), rand.New(rand.NewPCG(7, 8))
 	for _, region := range m.coordinator.options.Cluster.Regions {
@@ -99,6 +114,12 @@ func TestLostNodeIsRebuiltByManyNodes(t *testing.T) {
 	}
 	expectSpread("mirrors", loss.mirrors, 12, 0.2)
 	expectSpread("standbys", loss.standbys, 6, 0.33)
+	smallLoss := newLoadedFleetModel(t, 4, 333).measureNodeLoss(formatModelNode("east", 1))
+	t.Logf("the rebuild has the rate of %.2f disks with 16 nodes, and of %.2f with 4",
+		loss.getDiskMultiple(), smallLoss.getDiskMultiple())
+	if speedup := loss.getDiskMultiple() / smallLoss.getDiskMultiple(); speedup < 3 {
+		t.Errorf("speedup=%.2f from 4 to 16 nodes in a region, expected at least 3", speedup)
+	}
 	if loss.maxPromotedShare > 0.33 {
 		t.Errorf("one node took over %.2f of the lost node's writes, expected at most 0.33", loss.maxPromotedShare)
 	}
