@@ -16,6 +16,7 @@ func TestBenchRejectsBadFlagsBeforeStartingACluster(t *testing.T) {
 		"--volumes 0":                           "--volumes is 0",
 		"--duration -1s":                        "--duration is -1s",
 		"--rate 5 --depth 1":                    "set only one",
+		"--depth 1 --max-depth 2":               "limits an open loop",
 		"--workload mixed":                      `workload is "mixed"`,
 		"--burst-factor 3":                      "a burst needs",
 		"--volumes 9 --working-set 8MiB":        "each of 9 volumes",

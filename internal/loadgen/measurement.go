@@ -75,11 +75,13 @@ func (r *Run) describeInterval(interval *sample, duration, elapsed time.Duration
 		BlocksPerSecond:     float64(interval.writtenBytes) / blockBytes / duration.Seconds(),
 		ReadBlocksPerSecond: float64(interval.readBytes) / blockBytes / duration.Seconds(),
 		LagSeconds:          lagSeconds,
+		SkippedCount:        interval.skippedCount,
 	}
 	if commits := interval.commits.getDistribution(); commits.Count > 0 {
-		entry.CommitP99 = &commits.P99
+		entry.CommitP50, entry.CommitP99 = &commits.P50, &commits.P99
 	}
 	for _, statistics := range r.GetVolumeStatistics() {
+		entry.BacklogSeconds = max(entry.BacklogSeconds, statistics.Backlog.Seconds())
 		if statistics.IsWritable {
 			entry.WritableVolumeCount++
 		}

@@ -39,6 +39,8 @@ type Options struct {
 	Cluster *config.Cluster
 	// Sets run side by side, for example a heavy asynchronous set and a light synchronous one.
 	Sets []VolumeSet
+	// StartTime, unless it is zero, delays the load, so that several generators start together.
+	StartTime time.Time
 	// Warmup is the time from the start of the load until the measurement starts.
 	Warmup time.Duration
 	// BurstFactor multiplies each Rate for BurstDuration, from BurstStart after the warmup.
@@ -82,6 +84,8 @@ type VolumeSet struct {
 	Rate float64
 	// Depth, if positive, replaces Rate with a closed loop of Depth requests for each volume.
 	Depth int
+	// MaxDepth, if positive, is the most actions that an open-loop volume has in flight.
+	MaxDepth int
 	// Skew is the Zipf exponent of the volumes' shares of Rate. 0 gives equal shares.
 	Skew float64
 	// WorkingSetBytes is the total that the set touches. The default is 1 MiB per volume plus 256 MiB.
@@ -151,6 +155,10 @@ func (s *VolumeSet) applyDefaults() error {
 		return fmt.Errorf("rate is %g, expected 0 to %g blocks/s", s.Rate, maxRate)
 	case s.Depth < 0 || s.Depth > maxDepth:
 		return fmt.Errorf("depth is %d, expected 0 to %d", s.Depth, maxDepth)
+	case s.MaxDepth < 0 || s.MaxDepth > maxDepth:
+		return fmt.Errorf("maximum depth is %d, expected 0 to %d", s.MaxDepth, maxDepth)
+	case s.Depth > 0 && s.MaxDepth > 0:
+		return fmt.Errorf("maximum depth=%d limits an open loop, and depth=%d selects a closed loop", s.MaxDepth, s.Depth)
 	case s.Depth > 0 && s.Rate > 0:
 		return fmt.Errorf("rate=%g selects an open loop and depth=%d a closed loop; set only one", s.Rate, s.Depth)
 	case !isInRange(s.Skew, 0, maxSkew):

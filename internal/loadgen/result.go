@@ -23,10 +23,14 @@ type TimelineEntry struct {
 	Seconds             float64 `json:"seconds"`
 	BlocksPerSecond     float64 `json:"blocks_per_second"`
 	ReadBlocksPerSecond float64 `json:"read_blocks_per_second"`
-	// CommitP99 is nil if no commit completed, and LagSeconds if no node answered.
+	// The percentiles are nil if no commit completed, and LagSeconds if no node answered.
+	CommitP50           *float64 `json:"commit_p50_ms"`
 	CommitP99           *float64 `json:"commit_p99_ms"`
 	LagSeconds          *float64 `json:"lag_seconds"`
 	WritableVolumeCount int      `json:"writable_volumes"`
+	// BacklogSeconds is the age of the oldest unfinished action of any volume.
+	BacklogSeconds float64 `json:"backlog_seconds"`
+	SkippedCount   uint64  `json:"skipped_actions"`
 }
 
 // ServerResult holds the figures from the metrics of all nodes and controllers. The ratios divide by this run's blocks.

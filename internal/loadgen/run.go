@@ -154,8 +154,24 @@ func (r *Run) startRun(ctx context.Context) error {
 		}
 		r.ResetVolumeStatistics()
 	}
+	if err := r.waitUntilStartTime(ctx); err != nil {
+		return err
+	}
 	r.startLoad()
 	return nil
+}
+
+func (r *Run) waitUntilStartTime(ctx context.Context) error {
+	if r.options.StartTime.IsZero() {
+		return nil
+	}
+	delay := time.Until(r.options.StartTime)
+	if delay < 0 {
+		return fmt.Errorf("the volumes were ready %s after the start time; choose a later one", -delay.Round(time.Millisecond))
+	}
+	r.printProgress("waiting %s for the start time", delay.Round(time.Second))
+	clock.SleepFor(ctx, delay)
+	return context.Cause(ctx)
 }
 
 func (v *volume) prefillExtent(ctx context.Context, position uint64) error {

@@ -278,3 +278,25 @@ func TestStopReadsSnapshotsAndResizedVolumes(t *testing.T) {
 	waitForCommits(t, run)
 	stopAndCheck(t, run, history.PromiseSnapshot, history.PromiseResize)
 }
+
+func TestLoadBeginsAtTheStartTime(t *testing.T) {
+	options := buildOptions(t, startMockCluster(t), VolumeSet{Rate: 100})
+	options.StartTime = time.Now().Add(-time.Second)
+	if _, err := StartRun(t.Context(), options); err == nil || !strings.Contains(err.Error(), "after the start time") {
+		t.Fatalf("StartRun returned %v, expected a refusal of the past start time", err)
+	}
+	options.StartTime = time.Now().Add(5 * time.Second)
+	result, _ := stopAndCheck(t, startLoad(t, options))
+	if result.StartTime.Before(options.StartTime) {
+		t.Errorf("the load started at %s, expected at or after %s", result.StartTime, options.StartTime)
+	}
+}
+
+func TestMaxDepthLeavesFurtherActionsInTheBacklog(t *testing.T) {
+	set := &VolumeSet{MaxDepth: 32}
+	v := &volume{set: set, actionRate: 10_000, backlog: []time.Duration{time.Second}}
+	v.setLimits(1)
+	if backlog := v.getStatistics(3 * time.Second).Backlog; v.pipelineDepth != 32 || backlog != 2*time.Second {
+		t.Errorf("pipelineDepth=%d Backlog=%s, expected 32 and 2s", v.pipelineDepth, backlog)
+	}
+}

@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,6 +45,8 @@ type VolumeStatistics struct {
 	// LongestStall is the longest time with a write or flush due and none acknowledged.
 	LongestStall     time.Duration
 	MaxCommitLatency time.Duration
+	// Backlog is the time since the oldest unfinished action was due.
+	Backlog time.Duration
 	// RecoveryCount counts the commits that ended an outage, and LongestRecovery is the longest such outage.
 	RecoveryCount   uint64
 	LongestRecovery time.Duration
@@ -97,9 +100,7 @@ func (v *volume) setLimits(burstFactor float64) {
 	peakRate := v.actionRate * burstFactor
 	v.pipelineDepth = min(max(int(peakRate*pipelineDuration.Seconds()), minPipelineDepth), maxDepth)
 	v.backlogLimit = min(max(int(peakRate*backlogDuration.Seconds()), minBacklogLength), maxBacklogLength)
-	if v.set.Depth > 0 {
-		v.pipelineDepth = v.set.Depth
-	}
+	v.pipelineDepth = cmp.Or(v.set.Depth, v.set.MaxDepth, v.pipelineDepth)
 }
 
 // offerAction starts the action that is due at intendedTime, or queues it.
@@ -379,7 +380,11 @@ func (v *volume) getStatistics(now time.Duration) VolumeStatistics {
 	statistics.Name, statistics.Region = v.name, v.listing.GetRegion()
 	statistics.Epoch, statistics.Generation = v.listing.GetEpoch(), v.listing.GetGeneration()
 	statistics.IsWritable = v.session != nil && !v.isRecovering && !v.isSilent(now, unwritableSilence)
+	if len(v.backlog) > 0 {
+		statistics.Backlog = now - v.backlog[0]
+	}
 	for _, o := range v.operations {
+		statistics.Backlog = max(statistics.Backlog, now-o.intendedTime)
 		if o.command != nbd.CommandRead {
 			statistics.LongestStall = max(statistics.LongestStall, v.getStall(o.intendedTime, now))
 		}

@@ -1,0 +1,123 @@
+"""Merges the generators' results and the hosts' samples of one run into Markdown tables."""
+
+import json
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+from datetime import datetime
+from pathlib import Path
+from typing import Any
+
+Record = dict[str, Any]
+
+
+def get_percentile(values: Iterable[float | None], percentile: float) -> float:
+    ordered = sorted(value for value in values if value is not None)
+    return ordered[max(math.ceil(len(ordered) * percentile / 100) - 1, 0)] if ordered else math.nan
+
+
+def format_percentiles(values: Iterable[float | None], *percentiles: float, precision: int = 1) -> str:
+    collected = list(values)
+    return " / ".join(f"{get_percentile(collected, percentile):.{precision}f}" for percentile in percentiles)
+
+
+def print_table(rows: list[dict[str, object]]) -> None:
+    for cells in [rows[0].keys(), ["---"] * len(rows[0]), *(row.values() for row in rows)]:
+        print(f"| {' | '.join(map(str, cells))} |")
+    print()
+
+
+def describe_class(name: str, results: list[Record]) -> dict[str, object]:
+    return {
+        "Class": name, "Volumes": sum(result["volumes"] for result in results),
+        "Offered outside a burst": round(sum(result["offered_blocks_per_second"] for result in results)),
+        "Blocks/s": round(sum(result["blocks_per_second"] for result in results)),
+        "Commit p50, ms": format_percentiles((result["commit"]["p50_ms"] for result in results), 50, 100),
+        "Commit p99, ms": format_percentiles((result["commit"]["p99_ms"] for result in results), 50, 100),
+        "Longest stall, s": f"{max(result['longest_stall_seconds'] for result in results):.1f}",
+        "Outages": sum(result["recovery"]["count"] for result in results),
+        "Longest outage, s": f"{max(result['recovery']['max_ms'] for result in results) / 1000:.1f}",
+        "Skipped": sum(result["skipped_actions"] for result in results),
+        "Errors": sum(result["errors"] for result in results),
+    }
+
+
+def describe_period(start: int, end: int, all_entries: list[Record], all_samples: list[Record]) -> dict[str, object]:
+    entries = [entry for entry in all_entries if start < entry["second"] <= end]
+    samples = [sample for sample in all_samples if start < sample["second"] <= end]
+    main_entries = [entry for entry in entries if entry["class"] == "main"]
+    cpu_ticks = [sample["cpu"] for sample in samples if "storage" in sample["roles"]]
+    unwritable_counts: dict[int, int] = defaultdict(int)
+    for entry in entries:
+        unwritable_counts[entry["second"]] += entry["volumes"] - entry["writable_volumes"]
+
+    def format_backlog(is_hot: bool) -> str:
+        return format_percentiles((entry["backlog_seconds"] for entry in entries if (entry["class"] == "hot") == is_hot), 100)
+
+    def list_percentages(state: str) -> list[float]:
+        return [100 * ticks[state] / max(sum(ticks.values()), 1) for ticks in cpu_ticks]
+
+    return {
+        "Seconds": f"{start} to {end}",
+        "Blocks/s": round(sum(entry["blocks_per_second"] for entry in entries) / (end - start)),
+        "Skipped": sum(entry["skipped_actions"] for entry in entries),
+        "Commit p50": format_percentiles((entry["commit_p50_ms"] for entry in main_entries), 50),
+        "Commit p99": format_percentiles((entry["commit_p99_ms"] for entry in main_entries), 50, 100, precision=0),
+        "TCP": format_percentiles((value for sample in samples for value in sample.get("tcp", [])), 50, 99),
+        "Raw sync": format_percentiles((value for sample in samples for value in sample.get("disk", [])), 50, 99),
+        "Lag, s": format_percentiles((entry["lag_seconds"] for entry in entries), 99, 100, precision=2),
+        "Backlog, s: others; hot": f"{format_backlog(False)}; {format_backlog(True)}",
+        "Unwritable": max(unwritable_counts.values(), default=0),
+        "Idle, %": format_percentiles(list_percentages("idle"), 50, 5, precision=0),
+        "Steal, %": format_percentiles(list_percentages("steal"), 50, 99, precision=0),
+    }
+
+
+def print_report(directories: list[Path], boundaries: list[int]) -> int:
+    def list_files(pattern: str) -> list[Path]:
+        return [path for directory in directories for path in sorted(directory.glob(pattern))]
+
+    def get_start_time(result: Record) -> float:
+        return datetime.fromisoformat(result["start_time"]).timestamp()
+
+    classes: dict[str, list[Record]] = defaultdict(list)
+    missing_paths = [path for path in list_files("*.json") + list_files("*.fio") if path.stat().st_size == 0]
+    for path in list_files("*.json"):
+        if path not in missing_paths:
+            classes[path.stem.rpartition("-")[2]].append(json.loads(path.read_text()))
+    results = [result for class_results in classes.values() for result in class_results]
+    if not results:
+        raise ValueError(f"no generator's result is in {', '.join(map(str, directories))}")
+    start_time = min(map(get_start_time, results))
+    entries = [
+        entry | {"class": name, "volumes": result["volumes"], "second": round(get_start_time(result) - start_time) + index}
+        for name, class_results in classes.items() for result in class_results
+        for index, entry in enumerate(result["timeline"], 1)
+    ]
+    samples = [json.loads(line) for path in list_files("*.samples") for line in path.read_text().splitlines()]
+    samples = [sample | {"second": round(sample["time"] - start_time)} for sample in samples]
+
+    print("Latencies of a class: the median generator's / the worst one's.\n")
+    print_table([describe_class(name, class_results) for name, class_results in classes.items()])
+    print("Commits of the main class in ms, in a generator's median / worst second. TCP and raw sync in ms: p50 / p99.")
+    print("Lag: p99 / maximum. Storage hosts in a second: idle p50 / p5, steal p50 / p99.\n")
+    last_second = max(entry["second"] for entry in entries)
+    seconds = sorted({0, last_second, *(second for second in boundaries if 0 < second < last_second)})
+    print_table([describe_period(start, end, entries, samples) for start, end in zip(seconds, seconds[1:])])
+
+    metered = max(results, key=lambda result: result["server"]["processes"])
+    server, rate = metered["server"], sum(result["blocks_per_second"] for result in results)
+    scale = metered["blocks_per_second"] / rate
+    print(f"A block cost {1e6 * server['cores'] / rate:.0f} µs of server CPU, {server['disk_bytes_per_block'] * scale:.0f} bytes of disk "
+          f"writes and {server['wan_bytes_per_block'] * scale:.0f} of WAN. The largest node used {server['max_node_memory_bytes'] >> 20} MiB.")
+    # fio prints its errors before the JSON.
+    fio_texts = [path.read_text() for path in list_files("*.fio") if path not in missing_paths]
+    jobs = [job for text in fio_texts for job in json.loads(text[text.index("{"):])["jobs"]]
+    print(f"Attached volumes: {len(jobs)}, with {sum(job['write']['iops'] for job in jobs):.0f} writes/s and "
+          f"{sum(job['error'] != 0 for job in jobs)} failures.")
+    checks = [path.read_text() for path in list_files("*.check")]
+    violation_count = sum("VIOLATED" in text for text in checks)
+    print(f"Checked hosts: {len(checks)}, with a violation: {violation_count}.")
+    for path in missing_paths:
+        print(f"{path} has no result.")
+    return 1 if missing_paths or violation_count or any(result["errors"] for result in results) else 0
