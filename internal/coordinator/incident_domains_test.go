@@ -8,7 +8,7 @@ import (
 	"github.com/epochvol/epochvol/internal/coordinator/placement"
 )
 
-// expectIncidents compares each incident's "FAILURE_DOMAIN/NODE_COUNT/HAS_ENDED".
+// expectIncidents compares each incident as "domain/count of nodes/has ended".
 func (m *fleetModel) expectIncidents(expected string) {
 	m.t.Helper()
 	var actual []string
