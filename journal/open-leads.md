@@ -27,4 +27,4 @@ Reviews found these tests less strict than they once were:
 ## Tail offers
 
 - The offer of a restarted node has no deadline. After a lossless failover from such a tail, the new owner therefore counted a breach of 15 to 19 s (one run). Until the seal the tail was only in the followers' memory, so the breach may be right.
-- Owner, standby and witness restarted while the controllers were paused, and the home region was then lost. Two volumes had no failover after 45 s, also with 91abe14 (one run each). The reason was not recorded.
+- Owner, standby and witness restarted while the controllers were paused, and the home region was then lost. Two volumes had no failover after 45 s, also with 91abe14. In the simulation the region became `failed` after 62 s, which matches the minute that a starting node gets. That minute was not shortened.
