@@ -77,7 +77,7 @@ func (c *Coordinator) areReportsSteady(g *group, now time.Duration) bool {
 		}
 		// Any later status of the old mirror can show that such a cut is outdated.
 		mayGetNote := report.ItemizationNote == "" && report.OwnerCut != nil && report.OwnerCut.StartPosition != nil
-		if isDue, _ := c.planItemization(g, report, now); isDue || mayGetNote || isItemizable(report) || len(report.AbsentHolders) > 0 {
+		if isDue, _ := c.planItemization(g, report, now); isDue || mayGetNote || report.IsItemizable() || len(report.AbsentHolders) > 0 {
 			return false
 		}
 	}

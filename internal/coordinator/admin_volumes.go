@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/coordinator/rebuild"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/quorum"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -192,7 +193,7 @@ func (c *Coordinator) planCreation(
 		key := quorum.TableVolumeNames.GetKey(name)
 		next.LastVolumeId++
 		// A client of a deleted volume must not reconnect to the new, empty one.
-		generation := max(c.names[key].record.GetLastGeneration(), c.cluster.QuorumGeneration*generationsPerRebuild) + 1
+		generation := max(c.names[key].record.GetLastGeneration(), c.cluster.QuorumGeneration*rebuild.GenerationsPerRebuild) + 1
 		volume := &wire.VolumeRecord{
 			Id: next.LastVolumeId, Name: name, SizeBytes: request.SizeBytes, Generation: generation, IsSynchronous: request.Mode == modeSync,
 			RestoreSource: request.Restore.GetSource(),

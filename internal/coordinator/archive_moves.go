@@ -184,7 +184,7 @@ func (c *Coordinator) listArchiveRepairNodes(report *wire.FailoverReport) (names
 // For a node that is gone, it omits the lists that a reachable node keeps too.
 func (c *Coordinator) countLostWriteLists(n *node) (heldCount, unitemizedCount uint32) {
 	isUnitemized := func(report *wire.FailoverReport) bool {
-		return isItemizable(report) && report.OldOwner.Node == n.record.Name ||
+		return report.IsItemizable() && report.OldOwner.Node == n.record.Name ||
 			c.hasOnlyAvailableArchive(n, report)
 	}
 	isOtherSource := func(other *node) bool { return other != n && other.isReachable(c.getTime()) }

@@ -10,6 +10,7 @@ import (
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/coordinator/incidents"
+	"github.com/epochvol/epochvol/internal/coordinator/rebuild"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -163,7 +164,7 @@ func (c *Coordinator) copyReports(g *group) {
 			entry.WritableUnixNanoseconds = cmp.Or(entry.WritableUnixNanoseconds, report.WritableUnixNanoseconds)
 			switch {
 			case entry.WritableUnixNanoseconds != 0 || g.writableEpoch < report.NewEpoch:
-			case g.writableEpoch < report.NewEpoch+rebuildMargin:
+			case g.writableEpoch < report.NewEpoch+rebuild.CounterMargin:
 				// The report's epoch can end before its owner has sent a status.
 				entry.WritableUnixNanoseconds = g.writableUnixNanoseconds
 			default:

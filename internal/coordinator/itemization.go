@@ -19,7 +19,7 @@ const maxArchiveCallCount = 32
 
 // planItemization returns whether the report needs completeReports now, and whether its region waits for it.
 func (c *Coordinator) planItemization(g *group, report *wire.FailoverReport, now time.Duration) (isDue, isPending bool) {
-	if !isItemizable(report) {
+	if !report.IsItemizable() {
 		hasNewNote := c.findItemizationNote(g, report) != report.ItemizationNote
 		return hasNewNote || c.canCountVolumeLosses(report, now) || c.isMirrorArchiveDue(report, now), false
 	}
@@ -78,7 +78,7 @@ func (c *Coordinator) completeReports(task *eventloop.Task, n *node, groups []*g
 		records = append(records, next)
 		for _, report := range next.Reports {
 			switch store := c.findStore(report.OldOwner); {
-			case !isItemizable(report):
+			case !report.IsItemizable():
 			case store == nil:
 				report.ItemizationNote = describeLostStore(report)
 			case store == n:

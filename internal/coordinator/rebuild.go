@@ -12,28 +12,23 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/coordinator/rebuild"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/quorum"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
 // A quorum that is lost for good is bootstrapped empty, and refilled from the records that the nodes have stored.
-// This file holds the procedure, and rebuild_records.go derives the records.
+// This file holds the procedure, and the package rebuild derives the records.
 
 const (
 	dumpTimeout          = 10 * time.Second
 	maxParallelDumpCount = 64
 )
 
-// nodeDump is one node's answer to a DumpRequest.
-type nodeDump struct {
-	*wire.DumpResult
-	status *wire.NodeStatus
-}
-
 // holdsForeignRecords reports whether the node would refuse this quorum's assignments.
 func (c *Coordinator) holdsForeignRecords(status *wire.NodeStatus) bool {
-	return status.GetQuorumId() != 0 && status.QuorumId != c.cluster.QuorumId && status.QuorumGeneration >= c.cluster.QuorumGeneration
+	return rebuild.HoldsForeignRecords(c.cluster, status)
 }
 
 // checkRebuilt returns an error while the quorum needs a rebuild. A quorum with groups of its own never does,
@@ -105,35 +100,28 @@ func (c *Coordinator) RebuildQuorum(task *eventloop.Task, request *epochvolv1.Re
 	if err != nil {
 		return nil, createError(connect.CodeFailedPrecondition, "upgrade or stop each node that refuses the rebuild, and repeat the command: %w", err)
 	}
-	if !cluster.IsRebuilding && !slices.ContainsFunc(dumps, func(dump nodeDump) bool { return c.holdsForeignRecords(dump.status) }) {
+	if !cluster.IsRebuilding && !slices.ContainsFunc(dumps, func(dump rebuild.Dump) bool { return c.holdsForeignRecords(dump.Status) }) {
 		return nil, createError(connect.CodeFailedPrecondition, "none of the %d nodes that answered holds the records of an earlier quorum", len(dumps))
 	}
-	newest := c.findNewestDirectory(dumps)
-	discardRemovedNodeReplicas(dumps, newest)
-	discardDeletedGroups(dumps)
-	warnings := relistGroups(dumps)
-	plan := newRebuildPlan(c.nodeList, dumps, cluster.QuorumId)
-	unknownNodes := plan.listUnknownNodes(newest.GetDirectory())
-	for _, name := range unknownNodes {
-		warnings = append(warnings, fmt.Sprintf("node %s is not in the configuration, so its records were not read", name))
+	var nodes []*wire.NodeRecord
+	for _, n := range c.nodeList {
+		nodes = append(nodes, n.record)
 	}
-	if obstacles := c.listRebuildObstacles(dumps, unknownNodes); len(obstacles) > 0 && !request.Force {
-		return nil, createError(connect.CodeFailedPrecondition, "%s", strings.Join(obstacles, "; "))
+	plan := rebuild.NewPlan(cluster, nodes, dumps)
+	if len(plan.Obstacles) > 0 && !request.Force {
+		return nil, createError(connect.CodeFailedPrecondition, "%s", strings.Join(plan.Obstacles, "; "))
 	}
 	if len(c.groups) > 0 && !c.cluster.IsRebuilding {
 		return nil, createError(connect.CodeFailedPrecondition, "a volume was created during the rebuild: bootstrap an empty quorum again")
 	}
 	next := proto.CloneOf(cluster)
 	next.QuorumId, next.RebuildRequestId, next.IsRebuilding = c.generateID(), request.RequestId, false
-	for _, dump := range dumps {
-		next.QuorumGeneration = max(next.QuorumGeneration, dump.Node.QuorumGeneration)
-	}
-	next.QuorumGeneration++
-	if err := c.commitRebuild(task, clusterRevision, plan.listValues(), next); err != nil {
+	next.QuorumGeneration = plan.QuorumGeneration
+	if err := c.commitRebuild(task, clusterRevision, plan.ListValues(), next); err != nil {
 		return nil, createError(connect.CodeUnavailable, "write the rebuilt records: %w", err)
 	}
 	c.logger.Warn("rebuilt the quorum", "group_count", len(c.groups), "answering_node_count", len(dumps), "quorum_generation", next.QuorumGeneration)
-	warnings = slices.Concat(warnings, plan.warnings, c.listLostTenantWarnings())
+	warnings := slices.Concat(plan.Warnings, c.listLostTenantWarnings())
 	return &epochvolv1.RebuildQuorumResponse{VolumeCount: c.countVolumes(), Warnings: warnings}, nil
 }
 
@@ -146,9 +134,9 @@ func (c *Coordinator) countVolumes() (volumeCount uint32) {
 
 // fetchDumps returns the answers in the order of the nodes' names. It fails if a node refuses, as one
 // of an earlier release does: that node would go on serving, unknown to the rebuilt quorum.
-func (c *Coordinator) fetchDumps(task *eventloop.Task) ([]nodeDump, error) {
+func (c *Coordinator) fetchDumps(task *eventloop.Task) ([]rebuild.Dump, error) {
 	nodes := c.nodeList
-	dumps := make([]nodeDump, len(nodes))
+	dumps := make([]rebuild.Dump, len(nodes))
 	var refusal error
 	task.RunParallel(len(nodes), maxParallelDumpCount, func(task *eventloop.Task, index int) {
 		response, err := c.callNode(task, nodes[index], &wire.NodeRequest{Kind: &wire.NodeRequest_Dump{Dump: &wire.DumpRequest{}}}, dumpTimeout)
@@ -158,38 +146,10 @@ func (c *Coordinator) fetchDumps(task *eventloop.Task) ([]nodeDump, error) {
 		case err != nil:
 			c.logger.Warn("a node did not return its records", "error", err)
 		case response.Dump.GetNode() != nil && response.Status != nil:
-			dumps[index] = nodeDump{response.Dump, response.Status}
+			dumps[index] = rebuild.Dump{DumpResult: response.Dump, Status: response.Status}
 		}
 	})
-	return slices.DeleteFunc(dumps, func(dump nodeDump) bool { return dump.DumpResult == nil }), refusal
-}
-
-// listRebuildObstacles returns why the dumps may lack a group or an epoch. Every epoch that has served is stored
-// in two regions, so it suffices that the nodes which are silent or have an empty store are all in one region.
-func (c *Coordinator) listRebuildObstacles(dumps []nodeDump, unknownNodes []string) (obstacles []string) {
-	statuses := map[string]*wire.NodeStatus{}
-	for _, dump := range dumps {
-		statuses[dump.Node.NodeName] = dump.status
-	}
-	var missing []string
-	incompleteRegions := map[*region]bool{}
-	for _, n := range c.nodeList {
-		if status := statuses[n.record.Name]; status == nil {
-			missing, incompleteRegions[n.region] = append(missing, n.record.Name+" does not answer"), true
-		} else if !c.holdsForeignRecords(status) {
-			missing, incompleteRegions[n.region] = append(missing, n.record.Name+" has no records"), true
-		}
-	}
-	// If every node answers, an empty store hides nothing that waiting could recover.
-	if len(incompleteRegions) > 1 && len(dumps) < len(c.nodeList) {
-		obstacles = append(obstacles, "the rebuild needs the records of every node of two regions, and "+strings.Join(missing, ", ")+
-			": start the nodes that do not answer, and repeat the command")
-	}
-	if len(unknownNodes) > 0 {
-		obstacles = append(obstacles, "the records name node "+strings.Join(unknownNodes, ", ")+", which the configuration lacked when the quorum was bootstrapped"+
-			": add it, and bootstrap an empty quorum again")
-	}
-	return obstacles
+	return slices.DeleteFunc(dumps, func(dump rebuild.Dump) bool { return dump.DumpResult == nil }), refusal
 }
 
 // commitRebuild makes values the quorum's only content beside the cluster's record, and then replaces that with next.

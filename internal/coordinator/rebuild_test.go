@@ -15,6 +15,7 @@ import (
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/config"
+	"github.com/epochvol/epochvol/internal/coordinator/rebuild"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/quorum"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -37,7 +38,7 @@ func (bubbleClock) GetWallTime() time.Time { return time.Now() }
 type rebuildFixture struct {
 	*Coordinator
 	t      *testing.T
-	dumps  map[string]nodeDump
+	dumps  map[string]rebuild.Dump
 	memory memoryQuorum
 	// allowedCount transactions are applied, if it is not negative. The others time out, and are kept in delayed.
 	allowedCount int
@@ -59,16 +60,16 @@ func createTestRecord(id, epoch, version uint64, volumeName string, generation u
 // runRebuildTest runs body on the loop. A node that recordsByNode omits does not answer.
 func runRebuildTest(t *testing.T, recordsByNode map[string][]*wire.GroupRecord, body func(f *rebuildFixture, task *eventloop.Task)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &rebuildFixture{t: t, dumps: map[string]nodeDump{}, memory: newMemoryQuorum(), allowedCount: -1}
+		f := &rebuildFixture{t: t, dumps: map[string]rebuild.Dump{}, memory: newMemoryQuorum(), allowedCount: -1}
 		cluster := config.NewCluster()
 		cluster.ClusterID, cluster.Regions = "test", []string{"east", "west", "north"}
 		for _, name := range cluster.Regions {
 			cluster.Nodes = append(cluster.Nodes, config.Node{Name: name, Region: name})
 		}
 		for name, records := range recordsByNode {
-			dump := nodeDump{
-				&wire.DumpResult{Node: &wire.NodeMetadata{NodeName: name, QuorumId: lostQuorumID, QuorumGeneration: lostQuorumGeneration}},
-				&wire.NodeStatus{
+			dump := rebuild.Dump{
+				DumpResult: &wire.DumpResult{Node: &wire.NodeMetadata{NodeName: name, QuorumId: lostQuorumID, QuorumGeneration: lostQuorumGeneration}},
+				Status: &wire.NodeStatus{
 					ProcessId: 1, StoreId: testStoreIDs[name], Incarnation: testIncarnation, HasIdentity: true, Revision: 500,
 					QuorumId: lostQuorumID, QuorumGeneration: lostQuorumGeneration,
 				},
@@ -87,7 +88,7 @@ func runRebuildTest(t *testing.T, recordsByNode map[string][]*wire.GroupRecord, 
 			CallNode: func(node *wire.NodeRecord, _ *wire.NodeRequest, _ time.Duration, done func(*wire.NodeResponse, error)) {
 				loop.PostCallback(func() {
 					if dump, isUp := f.dumps[node.Name]; isUp {
-						done(&wire.NodeResponse{Dump: dump.DumpResult, Status: proto.CloneOf(dump.status)}, nil)
+						done(&wire.NodeResponse{Dump: dump.DumpResult, Status: proto.CloneOf(dump.Status)}, nil)
 					} else {
 						done(nil, errors.New("connection refused"))
 					}
@@ -166,7 +167,7 @@ func TestRebuildKeepsTheNewestRecordsAndIdentities(t *testing.T) {
 
 func TestRebuildNeedsTwoRegionsWithRecordsUnlessForced(t *testing.T) {
 	runRebuildTest(t, map[string][]*wire.GroupRecord{"west": {createTestRecord(1, 1, 1, "db", 1)}, "north": nil}, func(f *rebuildFixture, task *eventloop.Task) {
-		f.dumps["north"] = nodeDump{&wire.DumpResult{Node: &wire.NodeMetadata{NodeName: "north"}}, &wire.NodeStatus{ProcessId: 2}}
+		f.dumps["north"] = rebuild.Dump{DumpResult: &wire.DumpResult{Node: &wire.NodeMetadata{NodeName: "north"}}, Status: &wire.NodeStatus{ProcessId: 2}}
 		f.expectRebuild(task, &epochvolv1.RebuildQuorumRequest{}, "east does not answer, north has no records")
 		f.expectRebuild(task, &epochvolv1.RebuildQuorumRequest{RequestId: 1, Force: true}, "")
 		f.expectRebuild(task, &epochvolv1.RebuildQuorumRequest{RequestId: 1}, "")

@@ -18,7 +18,7 @@ func getRetentionPriority(report *wire.FailoverReport) int {
 	switch {
 	case isProvenLossless(report):
 		return 0
-	case isItemizable(report):
+	case report.IsItemizable():
 		return 3
 	case report.LostWriteCount == 0 && report.ItemizationNote == "" && isPromotedCopyProven(report):
 		return 1

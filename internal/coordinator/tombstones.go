@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 
 	"google.golang.org/protobuf/proto"
 
@@ -59,14 +58,10 @@ func (t *deletionTable) applyEvent(event quorum.Event) error {
 
 func (t *deletionTable) hasTombstone(groupID uint64) bool { return t.recordCounts[groupID] > 0 }
 
-func getDeletionKey(firstGroupID uint64) string {
-	return quorum.TableDeletedGroups.GetKey(strconv.FormatUint(firstGroupID, 16))
-}
-
 // createGroupDelete returns a transaction that replaces record with its tombstone.
 func createGroupDelete(record *wire.GroupRecord) quorum.Transaction {
 	return joinTransactions(createDelete(quorum.GetGroupKey(record.Id), record.Revision),
-		createPut(getDeletionKey(record.Id), 0, &wire.DeletionRecord{GroupIds: []uint64{record.Id}}))
+		createPut(quorum.GetDeletionKey(record.Id), 0, &wire.DeletionRecord{GroupIds: []uint64{record.Id}}))
 }
 
 // addOmittedGroup tells a node why the group with id is no longer assigned to it.

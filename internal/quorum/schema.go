@@ -39,6 +39,11 @@ func (t Table) GetKey(name string) string { return schemaPrefix + string(t) + "/
 // GetGroupKey returns the key of a group's record.
 func GetGroupKey(groupID uint64) string { return TableGroups.GetKey(strconv.FormatUint(groupID, 16)) }
 
+// GetDeletionKey returns the key of the tombstones that begin with firstGroupID.
+func GetDeletionKey(firstGroupID uint64) string {
+	return TableDeletedGroups.GetKey(strconv.FormatUint(firstGroupID, 16))
+}
+
 // ParseKey is the inverse of Table.GetKey.
 func ParseKey(key string) (table Table, name string) {
 	tableName, name, _ := strings.Cut(strings.TrimPrefix(key, schemaPrefix), "/")

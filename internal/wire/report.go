@@ -64,3 +64,6 @@ func (r *FailoverReport) AwaitsOldMirror() bool {
 	}
 	return r.HasAbsentHolder(r.OldMirror.Node) && !r.AbsentMirrorHasCopy
 }
+
+// IsItemizable reports whether the report still waits for its old owner to list the lost writes.
+func (r *FailoverReport) IsItemizable() bool { return !r.IsComplete && r.ItemizationNote == "" }

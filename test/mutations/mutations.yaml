@@ -2220,7 +2220,7 @@
   rule: A quorum rebuild omits a group for which any node has a tombstone
   test: TestRebuiltQuorumDoesNotRestoreDeletedVolume
   edits:
-    - file: internal/coordinator/rebuild.go
+    - file: internal/coordinator/rebuild/plan.go
       old: "\tdiscardDeletedGroups(dumps)\n"
       new: ""
 - name: restart-ignores-mirror-position
@@ -3270,7 +3270,7 @@
   rule: A rebuild fences an attachment whose takeover it may have missed
   test: TestRebuildDoesNotRestoreFencedAttachment
   edits:
-    - file: internal/coordinator/rebuild_records.go
+    - file: internal/coordinator/rebuild/records.go
       old: "\tplan.fenceUncertainAttachments(dumps)\n"
       new: ""
 - name: new-epoch-forgets-async-flushes
@@ -3584,7 +3584,7 @@
   rule: A rebuilt quorum does not guarantee the flushes that precede it
   test: TestReportGuaranteesFlushesOnlyIfWritesBeforeRebuildSurvive
   edits:
-    - file: internal/coordinator/rebuild_records.go
+    - file: internal/coordinator/rebuild/records.go
       old: "volume.LastAsyncSequence = wire.UnknownSequence"
       new: ""
 - name: export-without-tenant

@@ -1,4 +1,4 @@
-package coordinator
+package rebuild
 
 import (
 	"cmp"
@@ -12,9 +12,9 @@ import (
 // A node that was away holds records that are no longer valid. This file selects those that a rebuild uses.
 
 // findNewestDirectory returns the dump with the last list of nodes of an earlier quorum, or nil.
-func (c *Coordinator) findNewestDirectory(dumps []nodeDump) (newest *wire.DumpResult) {
+func findNewestDirectory(cluster *wire.ClusterRecord, dumps []Dump) (newest *wire.DumpResult) {
 	for _, dump := range dumps {
-		hasDirectory := c.holdsForeignRecords(dump.status) && len(dump.Directory.GetNodeNames()) > 0
+		hasDirectory := HoldsForeignRecords(cluster, dump.Status) && len(dump.Directory.GetNodeNames()) > 0
 		if hasDirectory && (newest == nil || compareHolders(dump.Node, newest.Node) > 0) {
 			newest = dump.DumpResult
 		}
@@ -24,7 +24,7 @@ func (c *Coordinator) findNewestDirectory(dumps []nodeDump) (newest *wire.DumpRe
 
 // discardRemovedNodeReplicas removes the replicas of each node that newest, which may be nil, shows to
 // have been removed. Such a node had no role left, and no tombstone was kept for it.
-func discardRemovedNodeReplicas(dumps []nodeDump, newest *wire.DumpResult) {
+func discardRemovedNodeReplicas(dumps []Dump, newest *wire.DumpResult) {
 	for _, dump := range dumps {
 		isEarlier := dump.Node.QuorumId == newest.GetNode().GetQuorumId() && dump.Node.QuorumRevision < newest.GetNode().GetQuorumRevision()
 		if isEarlier && !slices.Contains(newest.Directory.NodeNames, dump.Node.NodeName) {
@@ -36,7 +36,7 @@ func discardRemovedNodeReplicas(dumps []nodeDump, newest *wire.DumpResult) {
 // listTombstones returns the sorted IDs of the groups for which any node has a tombstone,
 // unless a rebuild has restored the group: a later quorum than that node's lists it, or a node has
 // adopted it after its tombstone. Format version 2 kept the tombstone then.
-func listTombstones(dumps []nodeDump) (groupIDs []uint64) {
+func listTombstones(dumps []Dump) (groupIDs []uint64) {
 	listedGenerations, isRestored := map[uint64]uint64{}, map[uint64]bool{}
 	isLive := func(volume *wire.VolumeRecord) bool { return !volume.IsDeleting() }
 	for _, dump := range dumps {
@@ -61,7 +61,7 @@ func listTombstones(dumps []nodeDump) (groupIDs []uint64) {
 }
 
 // discardDeletedGroups removes from dumps each replica for whose group any node has a tombstone.
-func discardDeletedGroups(dumps []nodeDump) {
+func discardDeletedGroups(dumps []Dump) {
 	deletedIDs := listTombstones(dumps)
 	for _, dump := range dumps {
 		dump.Replicas = slices.DeleteFunc(dump.Replicas, func(replica *wire.ReplicaMetadata) bool {
@@ -73,7 +73,7 @@ func discardDeletedGroups(dumps []nodeDump) {
 
 // unlistOutdatedRecords treats a record as unlisted if a later quorum has given one of its names to another
 // group. That quorum may have lacked the record, so the clash does not show that the volume was deleted.
-func unlistOutdatedRecords(dumps []nodeDump) {
+func unlistOutdatedRecords(dumps []Dump) {
 	type nameHolder struct{ groupID, quorumGeneration uint64 }
 	holders := map[string]nameHolder{}
 	for _, dump := range dumps {
@@ -99,7 +99,7 @@ func unlistOutdatedRecords(dumps []nodeDump) {
 
 // relistGroups gives each unlisted replica of dumps its record again, unless another group has one of
 // its names: the rebuild would delete one of the two volumes, or take the name from one of the groups.
-func relistGroups(dumps []nodeDump) (warnings []string) {
+func relistGroups(dumps []Dump) (warnings []string) {
 	unlistOutdatedRecords(dumps)
 	groupIDsByName := map[string]uint64{}
 	reserveNames := func(record *wire.GroupRecord) {

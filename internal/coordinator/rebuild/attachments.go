@@ -1,4 +1,4 @@
-package coordinator
+package rebuild
 
 import (
 	"fmt"
@@ -7,12 +7,12 @@ import (
 
 // fenceUncertainAttachments fences each attachment whose takeover only an unreachable node or the
 // owner's lost disk might know. The volume stays reserved for its host. It requires the records' new versions.
-func (p *rebuildPlan) fenceUncertainAttachments(dumps []nodeDump) {
+func (p *Plan) fenceUncertainAttachments(dumps []Dump) {
 	hasAnswered, servedEpochs := map[string]bool{}, map[uint64]uint64{}
 	storeIDs := map[string]uint64{}
 	for _, dump := range dumps {
 		hasAnswered[dump.Node.NodeName], storeIDs[dump.Node.NodeName] = true, dump.Node.StoreId
-		for _, status := range dump.status.Groups {
+		for _, status := range dump.Status.Groups {
 			if status.IsServing {
 				servedEpochs[status.Id] = max(servedEpochs[status.Id], status.Epoch)
 			}
@@ -34,7 +34,7 @@ func (p *rebuildPlan) fenceUncertainAttachments(dumps []nodeDump) {
 		}
 	}
 	if fencedCount > 0 {
-		p.warnings = append(p.warnings, fmt.Sprintf("%d attachments were fenced, since a node that did not answer "+
+		p.Warnings = append(p.Warnings, fmt.Sprintf("%d attachments were fenced, since a node that did not answer "+
 			"or has lost its disk may have known of a takeover; their hosts can attach again", fencedCount))
 	}
 }

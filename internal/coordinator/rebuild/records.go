@@ -1,4 +1,4 @@
-package coordinator
+package rebuild
 
 import (
 	"cmp"
@@ -12,25 +12,17 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// rebuildMargin lifts a group's version and next epoch above any that only an unreachable node knows.
-const rebuildMargin = 1000
+// CounterMargin lifts a group's version and next epoch above any that only an unreachable node knows.
+const CounterMargin = 1000
 
 // volumeIDMargin is twice the limit of a group's volumes. Each skipped ID costs every replica a deletion mark.
 const volumeIDMargin = 128
 
-// generationsPerRebuild lifts a new volume's generation above that of any deleted volume, whose name the rebuild has forgotten.
-const generationsPerRebuild = 1_000_000
+// GenerationsPerRebuild lifts a new volume's generation above that of any deleted volume, whose name the rebuild has forgotten.
+const GenerationsPerRebuild = 1_000_000
 
 // tombstonesPerRecord keeps the number of a rebuild's transactions low.
 const tombstonesPerRecord = 1024
-
-// rebuildPlan is the content of a rebuilt quorum.
-type rebuildPlan struct {
-	nodes           map[string]*wire.NodeRecord
-	groups          []*rebuiltGroup // Sorted by ID.
-	deletedGroupIDs []uint64
-	warnings        []string
-}
 
 type rebuiltGroup struct {
 	record *wire.GroupRecord
@@ -44,12 +36,13 @@ func compareHolders(a, b *wire.NodeMetadata) int {
 	return cmp.Or(cmp.Compare(a.QuorumGeneration, b.QuorumGeneration), cmp.Compare(a.QuorumRevision, b.QuorumRevision))
 }
 
-func newRebuildPlan(nodes []*node, dumps []nodeDump, emptyQuorumID uint64) *rebuildPlan {
-	plan := &rebuildPlan{nodes: map[string]*wire.NodeRecord{}, groups: selectNewestRecords(dumps), deletedGroupIDs: listTombstones(dumps)}
+// deriveRecords requires dumps without invalid replicas.
+func deriveRecords(nodes []*wire.NodeRecord, dumps []Dump, emptyQuorumID uint64) *Plan {
+	plan := &Plan{nodes: map[string]*wire.NodeRecord{}, groups: selectNewestRecords(dumps), deletedGroupIDs: listTombstones(dumps)}
 	for _, n := range nodes {
-		plan.nodes[n.record.Name] = &wire.NodeRecord{
-			Name: n.record.Name, Region: n.record.Region, FailureDomain: n.record.FailureDomain,
-			ControlAddress: n.record.ControlAddress, PeerAddress: n.record.PeerAddress, NbdAddress: n.record.NbdAddress,
+		plan.nodes[n.Name] = &wire.NodeRecord{
+			Name: n.Name, Region: n.Region, FailureDomain: n.FailureDomain,
+			ControlAddress: n.ControlAddress, PeerAddress: n.PeerAddress, NbdAddress: n.NbdAddress,
 		}
 	}
 	plan.resolveNameClashes()
@@ -59,9 +52,9 @@ func newRebuildPlan(nodes []*node, dumps []nodeDump, emptyQuorumID uint64) *rebu
 		record := g.record
 		// No incarnation is 0, so the planner recovers the group to its owner, in a new epoch and without loss.
 		record.OwnerIncarnation, record.Revision = 0, 0
-		record.Version, record.MinNextEpoch = record.Version+rebuildMargin, max(record.Epoch, record.MinNextEpoch)+rebuildMargin
+		record.Version, record.MinNextEpoch = record.Version+CounterMargin, max(record.Epoch, record.MinNextEpoch)+CounterMargin
 		// A replica can hold the pin of a snapshot, or the blocks of a member, that the rebuild has forgotten.
-		record.LastSnapshotId += rebuildMargin
+		record.LastSnapshotId += CounterMargin
 		// An unreachable owner may have reset a remote copy under a later record.
 		record.IsRemotePrefixWhole = record.IsRemotePrefixWhole && g.hasOwnerRecord
 		if record.Name != "" {
@@ -78,7 +71,7 @@ func newRebuildPlan(nodes []*node, dumps []nodeDump, emptyQuorumID uint64) *rebu
 }
 
 // selectNewestRecords returns a copy of each group's record with the highest epoch and version.
-func selectNewestRecords(dumps []nodeDump) []*rebuiltGroup {
+func selectNewestRecords(dumps []Dump) []*rebuiltGroup {
 	groups := map[uint64]*rebuiltGroup{}
 	for _, dump := range dumps {
 		for _, replica := range dump.Replicas {
@@ -108,7 +101,7 @@ func selectNewestRecords(dumps []nodeDump) []*rebuiltGroup {
 			}
 		}
 		// The floors were only in the lost quorum, but each owner that still serves knows its own.
-		for _, status := range dump.status.Groups {
+		for _, status := range dump.Status.Groups {
 			if g := groups[status.Id]; g != nil && g.record.Epoch == status.Epoch {
 				g.record.Floor = max(g.record.Floor, status.Confirmed)
 			}
@@ -128,7 +121,7 @@ func raiseCounters(selected, other *wire.GroupRecord) {
 
 // resolveNameClashes removes each volume whose name was deleted and created again while one of its nodes was away.
 // Generations are comparable only within one quorum, since a rebuild forgets those of deleted volumes.
-func (p *rebuildPlan) resolveNameClashes() {
+func (p *Plan) resolveNameClashes() {
 	volumeOwners, groupOwners := map[string]*rebuiltGroup{}, map[string]*rebuiltGroup{}
 	for _, g := range p.groups {
 		for _, volume := range g.record.Volumes {
@@ -155,13 +148,13 @@ func (p *rebuildPlan) resolveNameClashes() {
 }
 
 // inferIdentities gives each node the store ID of the highest incarnation that the other nodes know of it.
-func (p *rebuildPlan) inferIdentities(dumps []nodeDump) {
+func (p *Plan) inferIdentities(dumps []Dump) {
 	noteIdentity := func(name string, storeID, incarnation uint64) {
 		if record := p.nodes[name]; record != nil && (record.StoreId == 0 || incarnation > record.Incarnation) {
 			record.StoreId, record.Incarnation = storeID, max(incarnation, record.Incarnation)
 		}
 	}
-	for _, dump := range slices.SortedStableFunc(slices.Values(dumps), func(a, b nodeDump) int { return compareHolders(a.Node, b.Node) }) {
+	for _, dump := range slices.SortedStableFunc(slices.Values(dumps), func(a, b Dump) int { return compareHolders(a.Node, b.Node) }) {
 		for _, peer := range dump.Peers {
 			noteIdentity(peer.Name, peer.StoreId, peer.Incarnation)
 			if record := p.nodes[peer.Name]; record != nil {
@@ -187,16 +180,16 @@ func (p *rebuildPlan) inferIdentities(dumps []nodeDump) {
 
 // listReportsByRecency returns the reports of all groups, newest first. Those that await their
 // old owner precede the others, since the replacement of its store would have given them a note.
-func (p *rebuildPlan) listReportsByRecency() []*wire.FailoverReport {
+func (p *Plan) listReportsByRecency() []*wire.FailoverReport {
 	var reports []*wire.FailoverReport
 	for _, g := range p.groups {
 		reports = append(reports, g.record.Reports...)
 	}
 	slices.SortStableFunc(reports, func(a, b *wire.FailoverReport) int {
 		switch {
-		case isItemizable(a) == isItemizable(b):
+		case a.IsItemizable() == b.IsItemizable():
 			return cmp.Compare(b.DetectedUnixNanoseconds, a.DetectedUnixNanoseconds)
-		case isItemizable(a):
+		case a.IsItemizable():
 			return -1
 		}
 		return 1
@@ -206,10 +199,10 @@ func (p *rebuildPlan) listReportsByRecency() []*wire.FailoverReport {
 
 // applyStatuses replaces what was inferred with what each node says of itself, unless its store is empty or older.
 // Such a store, like any process without a record of its own, then registers in the usual way.
-func (p *rebuildPlan) applyStatuses(dumps []nodeDump, emptyQuorumID uint64) {
+func (p *Plan) applyStatuses(dumps []Dump, emptyQuorumID uint64) {
 	hasAnswered := map[string]bool{}
 	for _, dump := range dumps {
-		record, status := p.nodes[dump.Node.NodeName], dump.status
+		record, status := p.nodes[dump.Node.NodeName], dump.Status
 		if record == nil {
 			continue
 		}
@@ -225,13 +218,13 @@ func (p *rebuildPlan) applyStatuses(dumps []nodeDump, emptyQuorumID uint64) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(p.nodes)) {
 		if !hasAnswered[name] {
-			p.warnings = append(p.warnings, fmt.Sprintf("node %s did not answer; it rejoins when it returns", name))
+			p.Warnings = append(p.Warnings, fmt.Sprintf("node %s did not answer; it rejoins when it returns", name))
 		}
 	}
 }
 
 // listUnknownNodes returns the nodes of directory, owners and counted followers that the quorum does not list.
-func (p *rebuildPlan) listUnknownNodes(directory *wire.NodeDirectory) []string {
+func (p *Plan) listUnknownNodes(directory *wire.NodeDirectory) []string {
 	names := slices.Clone(directory.GetNodeNames())
 	for _, g := range p.groups {
 		names = append(names, g.record.Owner.Node)
@@ -245,8 +238,8 @@ func (p *rebuildPlan) listUnknownNodes(directory *wire.NodeDirectory) []string {
 	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return p.nodes[name] != nil })
 }
 
-// listValues returns every value of the rebuilt quorum but the cluster's record, by key.
-func (p *rebuildPlan) listValues() map[string]proto.Message {
+// ListValues returns every value of the rebuilt quorum but the cluster's record, by key.
+func (p *Plan) ListValues() map[string]proto.Message {
 	values := map[string]proto.Message{}
 	regionStates := map[string]wire.RegionState{}
 	for _, g := range p.groups {
@@ -259,13 +252,13 @@ func (p *rebuildPlan) listValues() map[string]proto.Message {
 			values[quorum.TableVolumeNames.GetKey(volume.Name)] = &wire.NameRecord{GroupId: record.Id}
 		}
 		for _, report := range record.Reports {
-			if isItemizable(report) {
+			if report.IsItemizable() {
 				regionStates[report.OldOwner.Region] = wire.RegionState_REGION_STATE_RESYNCING
 			}
 		}
 	}
 	for ids := range slices.Chunk(p.deletedGroupIDs, tombstonesPerRecord) {
-		values[getDeletionKey(ids[0])] = &wire.DeletionRecord{GroupIds: ids}
+		values[quorum.GetDeletionKey(ids[0])] = &wire.DeletionRecord{GroupIds: ids}
 	}
 	for name, record := range p.nodes {
 		values[quorum.TableNodes.GetKey(name)] = record

@@ -1,4 +1,4 @@
-package coordinator
+package rebuild
 
 import (
 	"testing"
@@ -19,7 +19,7 @@ func TestRebuildInfersTheLatestStoreThatReportsName(t *testing.T) {
 			{OldOwner: other, ArchiveBackup: latest, IsComplete: true, DetectedUnixNanoseconds: 2},
 		},
 	} {
-		plan := rebuildPlan{nodes: map[string]*wire.NodeRecord{"absent": {}}}
+		plan := Plan{nodes: map[string]*wire.NodeRecord{"absent": {}}}
 		for index, report := range reports {
 			record := createTestRecord(uint64(index+1), 2, 2, "db", 2)
 			record.Reports = []*wire.FailoverReport{report}
@@ -36,12 +36,12 @@ func TestRebuildExceedsTheCountersOfEveryRecord(t *testing.T) {
 	forced := createTestRecord(1, 1, 1020, "db", 1)
 	forced.MinNextEpoch, forced.LastSnapshotId, forced.LastVolumeId = 1001, 1005, 130
 	later := &wire.ReplicaMetadata{Record: createTestRecord(1, 2, 5, "db", 2)}
-	dumps := []nodeDump{newTestDump(nil, &wire.ReplicaMetadata{Record: forced}), newTestDump(nil, later)}
+	dumps := []Dump{newTestDump(nil, &wire.ReplicaMetadata{Record: forced}), newTestDump(nil, later)}
 	for index := range dumps {
-		dumps[index].status = &wire.NodeStatus{}
+		dumps[index].Status = &wire.NodeStatus{}
 	}
-	record := newRebuildPlan(nil, dumps, 0).groups[0].record
-	if record.Epoch != 2 || record.Version <= forced.Version || record.MinNextEpoch < forced.MinNextEpoch+rebuildMargin ||
+	record := deriveRecords(nil, dumps, 0).groups[0].record
+	if record.Epoch != 2 || record.Version <= forced.Version || record.MinNextEpoch < forced.MinNextEpoch+CounterMargin ||
 		record.LastSnapshotId < forced.LastSnapshotId || record.LastVolumeId < forced.LastVolumeId {
 		t.Errorf("the rebuilt record is {%v}, expected epoch 2 with counters above those of {%v}", record, forced)
 	}

@@ -1,0 +1,86 @@
+// Package rebuild derives the content of a lost quorum from the records that the nodes have stored.
+// It performs no I/O: the coordinator collects the dumps, and commits the plan.
+package rebuild
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// Dump is one node's answer to a DumpRequest.
+type Dump struct {
+	*wire.DumpResult
+	Status *wire.NodeStatus
+}
+
+// Plan is the content of a rebuilt quorum.
+type Plan struct {
+	// QuorumGeneration exceeds that of every node which has answered.
+	QuorumGeneration uint64
+	// Obstacles say why the plan may lack a group or an epoch. Only a forced rebuild ignores them.
+	Obstacles []string
+	Warnings  []string
+
+	nodes           map[string]*wire.NodeRecord
+	groups          []*rebuiltGroup // Sorted by ID.
+	deletedGroupIDs []uint64
+}
+
+// HoldsForeignRecords reports whether the node would refuse the assignments of cluster's quorum.
+func HoldsForeignRecords(cluster *wire.ClusterRecord, status *wire.NodeStatus) bool {
+	return status.GetQuorumId() != 0 && status.QuorumId != cluster.QuorumId &&
+		status.QuorumGeneration >= cluster.QuorumGeneration
+}
+
+// NewPlan modifies dumps. cluster and nodes are the records of the newly bootstrapped quorum.
+func NewPlan(cluster *wire.ClusterRecord, nodes []*wire.NodeRecord, dumps []Dump) *Plan {
+	newest := findNewestDirectory(cluster, dumps)
+	discardRemovedNodeReplicas(dumps, newest)
+	discardDeletedGroups(dumps)
+	warnings := relistGroups(dumps)
+	plan := deriveRecords(nodes, dumps, cluster.QuorumId)
+	unknownNodes := plan.listUnknownNodes(newest.GetDirectory())
+	for _, name := range unknownNodes {
+		warnings = append(warnings, fmt.Sprintf("node %s is not in the configuration, so its records were not read", name))
+	}
+	plan.Warnings = slices.Concat(warnings, plan.Warnings)
+	plan.Obstacles = listObstacles(cluster, nodes, dumps, unknownNodes)
+	plan.QuorumGeneration = cluster.QuorumGeneration + 1
+	for _, dump := range dumps {
+		plan.QuorumGeneration = max(plan.QuorumGeneration, dump.Node.QuorumGeneration+1)
+	}
+	return plan
+}
+
+// listObstacles relies on every epoch that has served being stored in two regions. So it suffices
+// that the nodes which are silent or have an empty store are all in one region.
+func listObstacles(
+	cluster *wire.ClusterRecord, nodes []*wire.NodeRecord, dumps []Dump, unknownNodes []string,
+) (obstacles []string) {
+	statuses := map[string]*wire.NodeStatus{}
+	for _, dump := range dumps {
+		statuses[dump.Node.NodeName] = dump.Status
+	}
+	var missing []string
+	incompleteRegions := map[string]bool{}
+	for _, n := range nodes {
+		if status := statuses[n.Name]; status == nil {
+			missing, incompleteRegions[n.Region] = append(missing, n.Name+" does not answer"), true
+		} else if !HoldsForeignRecords(cluster, status) {
+			missing, incompleteRegions[n.Region] = append(missing, n.Name+" has no records"), true
+		}
+	}
+	// If every node answers, an empty store hides nothing that waiting could recover.
+	if len(incompleteRegions) > 1 && len(dumps) < len(nodes) {
+		obstacles = append(obstacles, "the rebuild needs the records of every node of two regions, and "+
+			strings.Join(missing, ", ")+": start the nodes that do not answer, and repeat the command")
+	}
+	if len(unknownNodes) > 0 {
+		obstacles = append(obstacles, "the records name node "+strings.Join(unknownNodes, ", ")+
+			", which the configuration lacked when the quorum was bootstrapped: add it, and bootstrap an empty quorum again")
+	}
+	return obstacles
+}
