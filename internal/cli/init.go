@@ -27,6 +27,11 @@ const (
 
 	indexMemoryUsage = "memory for the index of each node, at least 1MiB; allow 256MiB for each TiB " +
 		"stored (default: from the machine's memory)"
+	guaranteedBandwidthUsage = "bytes per second that each region can always send to each other region, such as 50MB; " +
+		"the loss window then depends on it (default: none)"
+	guaranteedBandwidthAdvice = "Advice: when load starts or rises suddenly, some writes will wait for another region. " +
+		"If your links guarantee a bandwidth, set replication.guaranteed_bandwidth to it. " +
+		"1/8 of a region's write load is enough, and at least 1MB for each of its nodes."
 )
 
 type initOptions struct {
@@ -37,6 +42,7 @@ type initOptions struct {
 	nodesPerHost                   int
 	capacity                       config.ByteSize
 	indexMemory                    *config.ByteSize
+	guaranteedBandwidth            config.Bandwidth
 	dataDirectory, listenHost      string
 	nbdPort, peerPort, controlPort uint16
 	apiPort, quorumPort            uint16
@@ -78,6 +84,7 @@ func newInitCommand(app *application) *cobra.Command {
 		"storage hosts that can fail together, as `DOMAIN=HOST,...` (default: each host is its own domain)")
 	flags.Var(&options.capacity, "capacity", "disk space of each node, such as 2TiB")
 	flags.Var(&indexMemory, "index-memory", indexMemoryUsage)
+	flags.Var(&options.guaranteedBandwidth, "guaranteed-bandwidth", guaranteedBandwidthUsage)
 	flags.StringVar(&options.dataDirectory, "data-dir", "/var/lib/epochvol", "`directory` on each host under which each process keeps its data")
 	flags.StringVar(&options.listenHost, "listen-host", "", "IP `address` to listen on (default: a host's IP address, or 0.0.0.0 for a host given by name)")
 	flags.Uint16Var(&options.nbdPort, "nbd-port", 10809, "first NBD `port` of each host")
@@ -142,6 +149,7 @@ func (o *initOptions) buildCluster() (*config.Cluster, error) {
 
 	cluster := config.NewCluster()
 	cluster.ClusterID, cluster.Regions, cluster.Security = strings.ToLower(rand.Text()), regions, o.security
+	cluster.Replication.GuaranteedBandwidth = o.guaranteedBandwidth
 	if !o.security.AllowPlaintextCluster || !o.security.AllowPlaintextNBD {
 		cluster.Security.CertificateDirectory = initCertificateDirectoryName
 	}
@@ -264,6 +272,9 @@ func (a *application) printDeploymentSteps(cluster *config.Cluster, outputDirect
 		return err
 	}
 	a.printLine("\n3. Check the cluster:\n   epochvol status --config %s", configPath)
+	if cluster.Replication.GuaranteedBandwidth == 0 {
+		a.printLine("\n%s", guaranteedBandwidthAdvice)
+	}
 	if cluster.Security.CertificateDirectory != "" {
 		a.printLine("\nCopy %s to no host, and back it up: its key issues every certificate.", security.GetAuthorityDirectory(filepath.Join(outputDirectory, initCertificateDirectoryName)))
 	}

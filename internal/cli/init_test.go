@@ -45,6 +45,18 @@ func TestInitWritesUsableCluster(t *testing.T) {
 	expectSetupOutput(t, commandLine, 1, "already exists")
 }
 
+func TestInitAdvisesOrWritesAGuaranteedBandwidth(t *testing.T) {
+	directory := t.TempDir()
+	expectSetupOutput(t, "init --dir "+directory+"/default"+testInitHosts, 0, "set replication.guaranteed_bandwidth")
+	commandLine := "init --dir " + directory + testInitHosts + " --guaranteed-bandwidth "
+	expectSetupOutput(t, commandLine+"400Mb", 1, "expected bytes per second")
+	expectSetupOutput(t, commandLine+"50MB", 0, "Wrote")
+	cluster, err := config.LoadFile(filepath.Join(directory, "cluster.yaml"))
+	if err != nil || cluster.Replication.GuaranteedBandwidth != 50e6 {
+		t.Fatalf("cluster=%+v err=%v, expected a guaranteed bandwidth of 50MB", cluster, err)
+	}
+}
+
 func TestInitRejectsBadInputWithoutWriting(t *testing.T) {
 	for arguments, expectedText := range map[string]string{
 		"--capacity 1GiB --nodes east=a --nodes west=b":    "exactly three",

@@ -118,6 +118,7 @@ func newLocalUpCommand(app *application) *cobra.Command {
 	var options localcluster.Options
 	var lossPercent float64
 	var indexMemory config.ByteSize
+	var guaranteedBandwidth config.Bandwidth
 	command := &cobra.Command{
 		Use:   "up --dir DIRECTORY",
 		Short: "Create or reopen a cluster, and wait until it is ready",
@@ -130,6 +131,7 @@ func newLocalUpCommand(app *application) *cobra.Command {
 				}
 			}
 			options.IndexMemory = getIfChanged(command, "index-memory", &indexMemory)
+			options.GuaranteedBandwidth = getIfChanged(command, "guaranteed-bandwidth", &guaranteedBandwidth)
 			options.LossPercent = getIfChanged(command, "loss", &lossPercent)
 			startTime := time.Now()
 			cluster, err := localcluster.StartCluster(command.Context(), options)
@@ -145,6 +147,7 @@ func newLocalUpCommand(app *application) *cobra.Command {
 	flags.IntVar(&options.NodesPerRegion, "nodes-per-region", 0, fmt.Sprintf("number of storage nodes in each region (default %d)", localcluster.DefaultNodesPerRegion))
 	flags.Var(&options.Capacity, "capacity", fmt.Sprintf("disk space that each node may use (default %s)", localcluster.DefaultCapacity))
 	flags.Var(&indexMemory, "index-memory", indexMemoryUsage)
+	flags.Var(&guaranteedBandwidth, "guaranteed-bandwidth", guaranteedBandwidthUsage)
 	flags.DurationSliceVar(&options.RoundTrips, "rtt", nil, "round-trip `times` east-west,east-north,west-north")
 	flags.Lookup("rtt").DefValue = "40ms,60ms,80ms" // Only for the help: nil keeps the links of an existing cluster.
 	flags.Var((*percentValue)(&lossPercent), "loss", "packet loss on every link, each way")

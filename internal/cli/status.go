@@ -72,11 +72,14 @@ func (a *application) printClusterStatus(status *epochvolv1.GetStatusResponse) e
 	if err := a.printRanking("SLOWEST VOLUME", status.GetSlowestVolumes()); err != nil {
 		return err
 	}
-	if len(status.GetWarnings()) > 0 {
+	if len(status.GetWarnings())+len(status.GetAdvice()) > 0 {
 		a.printLine("")
 	}
 	for _, warning := range status.GetWarnings() {
 		a.printLine("Warning: %s", escapeText(warning))
+	}
+	for _, advice := range status.GetAdvice() {
+		a.printLine("Advice: %s", escapeText(advice))
 	}
 	return nil
 }

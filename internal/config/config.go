@@ -74,6 +74,8 @@ type Replication struct {
 	ScrubRate ByteSize `yaml:"scrub_rate"`
 	// ScrubPeriod is the time in which each node reads all its data once to find corruption.
 	ScrubPeriod time.Duration `yaml:"scrub_period"`
+	// GuaranteedBandwidth is what each region can always send to each other region, or 0 if unknown.
+	GuaranteedBandwidth Bandwidth `yaml:"guaranteed_bandwidth,omitempty"`
 }
 
 // Security selects mutual TLS or plaintext. A listener on a non-loopback address requires

@@ -38,6 +38,7 @@ func (c *Coordinator) AddNode(task *eventloop.Task, request *epochvolv1.AddNodeR
 		next := &wire.NodeRecord{Name: request.Name, Region: request.Region, Incarnation: removed.GetLastGeneration(), StoreId: removed.GetRemovedStore().GetStoreId()}
 		// A process from before a removal has missed every fence since.
 		next.MinIncarnation = max(next.Incarnation+1, c.getFirstIncarnation())
+		next.IsJoining = true
 		var revision int64
 		if n := c.nodes[request.Name]; n != nil {
 			next, revision = proto.CloneOf(n.record), n.revision

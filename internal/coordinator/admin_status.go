@@ -181,6 +181,7 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 	c.describeMirrorCopies(response, now)
 	c.describeNodes(response, blockedReasons, now)
 	c.describeUsage(response, now)
+	c.describeGuarantee(response, now)
 	response.LagBreaches = listLagBreaches(c.nodeList)
 	return response, blockedGroupCount
 }

@@ -108,6 +108,7 @@ type node struct {
 	readFailureTimes map[string]time.Duration
 	pollState
 	health nodeHealth
+	join   joinState
 }
 
 type group struct {

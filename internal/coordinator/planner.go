@@ -63,6 +63,7 @@ func (c *Coordinator) planChanges(maxGroupCount int) {
 	now := c.getTime()
 	c.trackStability(now)
 	c.trackSteadyNodes(now)
+	c.planJoins(now)
 	c.unansweringOwners = c.listUnansweringOwners(now)
 	if c.pass == nil {
 		c.pass = c.startPass(now)

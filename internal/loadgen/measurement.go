@@ -37,6 +37,7 @@ func (r *Run) measureLoad(ctx context.Context) *measurement {
 		r.takeSample()
 		r.ResetVolumeStatistics()
 	}
+	r.printProgress("measuring")
 	scrapeContext := context.WithoutCancel(ctx)
 	m.startTime, m.generatorCPUTime = r.getTime(), -getProcessCPUTime()
 	r.scraper.takeWorstLag()

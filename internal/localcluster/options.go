@@ -28,7 +28,8 @@ const (
 )
 
 // Options configures StartCluster. A zero field selects the default for a new cluster, and the present
-// value for an existing one. Only the links, the index memory and the owner can be changed later.
+// value for an existing one. Only the links, the index memory, the guaranteed bandwidth and the owner
+// can be changed later.
 type Options struct {
 	Directory string
 	// ExecutablePath is the epochvol binary. The default is the running executable.
@@ -41,6 +42,8 @@ type Options struct {
 	Capacity config.ByteSize
 	// IndexMemory is the index memory of each node.
 	IndexMemory *config.ByteSize
+	// GuaranteedBandwidth is replication.guaranteed_bandwidth.
+	GuaranteedBandwidth *config.Bandwidth
 	// RoundTrips holds east-west, east-north and west-north. The default is 40, 60 and 80 ms.
 	RoundTrips  []time.Duration
 	LossPercent *float64
@@ -128,6 +131,9 @@ func (o Options) buildConfig(addresses []string) *config.Cluster {
 		RebuildDelay:  cmp.Or(o.Timeouts.RebuildDelay, cluster.Timeouts.RebuildDelay),
 	}
 	cluster.Replication.Mirror = !o.DisableMirror
+	if o.GuaranteedBandwidth != nil {
+		cluster.Replication.GuaranteedBandwidth = *o.GuaranteedBandwidth
+	}
 	if o.EnableTLS {
 		cluster.Security.CertificateDirectory = certificateDirectoryName
 	}

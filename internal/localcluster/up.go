@@ -103,6 +103,9 @@ func (c *Cluster) reopenAndStart(ctx context.Context, s *state, options Options,
 	if err := c.changeIndexMemory(s, options.IndexMemory); err != nil {
 		return err
 	}
+	if err := c.changeGuaranteedBandwidth(s, options.GuaranteedBandwidth); err != nil {
+		return err
+	}
 	if owner != nil {
 		s.Owner = owner
 	}

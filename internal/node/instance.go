@@ -105,9 +105,10 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 		Loop: i.loop, Network: i, Machine: i.machine, Store: i.store, IsStoreCopied: isStoreCopied, Logger: p.Logger,
 		ClusterID: p.Cluster.ClusterID, NodeName: p.Name, ProcessID: max(rand.Uint64(), 1),
 		BackfillBytesPerSecond: uint64(p.Cluster.Replication.BackfillRate), ScrubBytesPerSecond: uint64(p.Cluster.Replication.ScrubRate),
-		MaxRetainedBytes: i.scaleToMemoryLimit(replication.DefaultMaxRetainedBytes),
-		ScrubPeriod:      p.Cluster.Replication.ScrubPeriod,
-		OnFailure:        func(err error) { storeFailures <- err },
+		GuaranteedBytesPerSecond: uint64(p.Cluster.Replication.GuaranteedBandwidth),
+		MaxRetainedBytes:         i.scaleToMemoryLimit(replication.DefaultMaxRetainedBytes),
+		ScrubPeriod:              p.Cluster.Replication.ScrubPeriod,
+		OnFailure:                func(err error) { storeFailures <- err },
 	}); err != nil {
 		return fmt.Errorf("load %s: %w", p.directory.getStorePath(), err)
 	}

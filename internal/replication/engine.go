@@ -44,6 +44,8 @@ type Options struct {
 	IsStoreCopied bool
 
 	BackfillBytesPerSecond uint64
+	// GuaranteedBytesPerSecond is what the node's region can always send to each other region, or 0.
+	GuaranteedBytesPerSecond uint64
 	// ScrubBytesPerSecond is a scrub's minimum rate. 0 disables scrubbing.
 	ScrubBytesPerSecond uint64
 	// ScrubPeriod is the time in which the whole store is read once.
@@ -126,6 +128,7 @@ type Engine struct {
 	sharing    sharingState
 	transfers  *transfer.Manager
 	mirrors    mirrorState
+	traffic    trafficMonitor
 	health     healthState
 	scrub      scrubSchedule
 	metrics    Metrics
@@ -268,6 +271,7 @@ func (e *Engine) runTick() {
 		e.advanceRelays(now)
 		e.prepareFailovers(now)
 		e.measureHealth(now)
+		e.sampleTraffic(now)
 	}
 	e.scheduleWork()
 	e.stateChanged.NotifyWaiters()

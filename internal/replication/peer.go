@@ -85,6 +85,7 @@ func (e *Engine) applyDirectory(nodes []*wire.NodeRecord) {
 			e.region, e.health.slowCause = node.Region, node.SlowCause
 		}
 	}
+	e.admission.flow.SetGuarantee(computeGuarantee(e.options.GuaranteedBytesPerSecond, own, nodes))
 	partnersByRegion := map[string][]string{}
 	for _, node := range nodes {
 		if node.Name == e.options.NodeName {

@@ -1280,8 +1280,8 @@
   test: TestLinksOfANodeShareTheMinimumBudget
   edits:
     - file: internal/replication/flow/budget.go
-      old: "(isGuaranteed || "
-      new: "(isGuaranteed || true || "
+      old: "(isIndependent || "
+      new: "(isIndependent || true || "
 - name: minimum-budget-for-each-region
   rule: The regions of a node's links share the minimum budget
   package: ./internal/replication/flow
@@ -3868,3 +3868,24 @@
     - file: internal/replication/sender.go
       old: "\ts.collectStarvedWrites(now)\n"
       new: ""
+- name: joining-node-has-a-share
+  rule: An added node has no share of the guaranteed bandwidth until each owner of its region has counted it
+  test: TestLossWindowHoldsAtTheGuaranteeWhileANodeJoins
+  edits:
+    - file: internal/coordinator/guarantee.go
+      old: "n.record.IsJoining && c.findUninformedOwner(n) == nil"
+      new: "n.record.IsJoining"
+- name: guarantee-for-each-node
+  rule: A region's nodes share the guaranteed bandwidth
+  test: TestLossWindowHoldsAtTheGuaranteeFromIdle
+  edits:
+    - file: internal/replication/guarantee.go
+      old: "bytesPerSecond / nodeCount"
+      new: "bytesPerSecond / min(nodeCount, 1)"
+- name: guarantee-for-each-destination
+  rule: A node's share of the guaranteed bandwidth is one total for all destinations
+  test: TestLossWindowHoldsAtTheGuaranteeFromIdle
+  edits:
+    - file: internal/replication/flow/guarantee.go
+      old: "max(other.load.ExposedBytes, measuredBytes)"
+      new: "measuredBytes"

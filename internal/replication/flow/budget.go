@@ -7,8 +7,9 @@
 //
 //	A write is acknowledged early only if the backlog, with that write, fits in the link's budget.
 //
-// The budget is what the link delivers in BudgetTime, or MinBudgetBytes if that is more. The rule
-// applies to each link, and to the sum of a node's links to one region.
+// The budget is what the link delivers in BudgetTime, or the minimum budget if that is more:
+// MinBudgetBytes, or what guarantee.go permits. The rule applies to each link, and to the sum of a
+// node's links to one region.
 // Bytes that are acknowledged and not confirmed are called exposed. Beside those, the rule also
 // decides whether unacknowledged bytes are sent.
 package flow
@@ -68,8 +69,8 @@ func (l *Link) CanAcknowledge(write Write, now time.Duration) bool {
 	hasRoom := func(a *account) bool {
 		return a.getBacklogBytesWith(write) <= l.getBudgetBytes(a, write, now)
 	}
-	isGuaranteed := l.getBacklogBytesWith(write) <= l.getGuaranteedBytes()
-	return hasRoom(&l.account) && (isGuaranteed || hasRoom(&l.region.account))
+	isIndependent := l.getBacklogBytesWith(write) <= l.getIndependentBytes()
+	return hasRoom(&l.account) && (isIndependent || hasRoom(&l.region.account))
 }
 
 // GetUnconfirmedLimitBytes returns the limit of CanAssignSequence.
@@ -91,7 +92,7 @@ func (l *Link) CanAssignSequence(writeBytes, groupBytes uint64) bool {
 	if longerBytes > limitBytes+maxShortLogBytes {
 		countedBytes = countedBytes - longerBytes + limitBytes/2
 	}
-	return countedBytes < limitBytes || l.IsLight(groupBytes+writeBytes)
+	return countedBytes < limitBytes || l.IsLight(groupBytes+writeBytes) || l.hasGuaranteedLogRoom(writeBytes)
 }
 
 // IsLight reports whether an unconfirmed log of groupBytes is within an equal share of a quarter of the limit.
@@ -138,6 +139,9 @@ func (l *Link) getMaxRegionBudgetBytes() uint64 {
 }
 
 func (l *Link) getMinBudgetBytes(now time.Duration) uint64 {
+	if l.region.guarantee.IsWithheld {
+		return 0
+	}
 	// The node's regions share the minimum, because a witness's region may have to receive all backlogs.
 	minBytes := uint64(MinBudgetBytes)
 	for _, other := range l.region.otherRegions {
@@ -147,7 +151,7 @@ func (l *Link) getMinBudgetBytes(now time.Duration) uint64 {
 		}
 		minBytes = subtractSaturating(minBytes, subtractSaturating(other.load.ExposedBytes, coveredBytes))
 	}
-	return minBytes
+	return max(minBytes, l.getGuaranteedBudgetBytes(now))
 }
 
 // getMeasuredBudgetBytes returns BudgetTime of the rate of a that the link's state justifies.
@@ -166,10 +170,10 @@ func (l *Link) getMeasuredBudgetBytes(a *account, now time.Duration) uint64 {
 	return a.getLoadBudgetBytes()
 }
 
-// getGuaranteedBytes returns the backlog that the link may hold although its region's budget is
+// getIndependentBytes returns the backlog that the link may hold although its region's budget is
 // used up, so that a silent peer does not stop the writes to the others. The link must have
 // delivered a later batch than the region's oldest, which shows that they wait in no common queue.
-func (l *Link) getGuaranteedBytes() uint64 {
+func (l *Link) getIndependentBytes() uint64 {
 	if !l.region.hasBatchBefore(l.confirmedSendTime) {
 		return 0
 	}

@@ -6,14 +6,17 @@ import (
 )
 
 // Node holds the regions of one node's links. The zero value is ready to use.
-type Node struct{ regions []*Region }
+type Node struct {
+	regions   []*Region
+	guarantee Guarantee
+}
 
 // GetRegion returns the region of that name, and creates it at its first use.
 func (n *Node) GetRegion(name string) *Region {
 	if index := slices.IndexFunc(n.regions, func(r *Region) bool { return r.name == name }); index >= 0 {
 		return n.regions[index]
 	}
-	region := &Region{name: name, otherRegions: slices.Clone(n.regions)}
+	region := &Region{name: name, otherRegions: slices.Clone(n.regions), guarantee: n.guarantee}
 	for _, other := range n.regions {
 		other.otherRegions = append(other.otherRegions, region)
 	}
@@ -27,11 +30,15 @@ type Region struct {
 	account
 	name         string
 	otherRegions []*Region
+	guarantee    Guarantee
 	// deliveredBytes is what all sessions have confirmed.
 	deliveredBytes uint64
 	// batches starts at the oldest batch in flight on any link. The timeout of a session bounds it.
 	batches []regionBatch
 }
+
+// GetDeliveredBytes returns what all sessions have confirmed, after compression.
+func (r *Region) GetDeliveredBytes() uint64 { return r.deliveredBytes }
 
 type regionBatch struct {
 	link     *Link

@@ -1,0 +1,67 @@
+package flow
+
+import "time"
+
+// An operator can guarantee a bandwidth between regions. Each node then gets a share of it, and may
+// expose guaranteeTime of that share without any measurement. The share is one total for all of
+// the node's destinations, since a witness's link may have to carry every backlog.
+// journal/guaranteed-bandwidth.md has the argument.
+
+// guaranteeTime leaves the rest of LossWindow for resends and for the witness's takeover.
+const guaranteeTime = 3500 * time.Millisecond
+
+// Guarantee is a node's share of the guaranteed bandwidth. The zero value is no guarantee.
+type Guarantee struct {
+	BytesPerSecond uint64
+	// IsWithheld means that other nodes may still use the share. The node then has no minimum budget.
+	IsWithheld bool
+	// HomeRegion is the node's own region, whose links need no budget.
+	HomeRegion string
+}
+
+// SetGuarantee applies to every region of the node.
+func (n *Node) SetGuarantee(guarantee Guarantee) {
+	n.guarantee = guarantee
+	for _, region := range n.regions {
+		region.guarantee = guarantee
+	}
+}
+
+// getGuaranteedBytes returns what the node's share delivers in guaranteeTime, or 0 on a congested
+// link. A longer backlog would not raise that link's rate, and would stop its light groups.
+func (l *Link) getGuaranteedBytes(now time.Duration) uint64 {
+	if l.region.guarantee.IsWithheld || l.IsCongested(now) {
+		return 0
+	}
+	return l.region.guarantee.BytesPerSecond * uint64(guaranteeTime.Milliseconds()) / 1000
+}
+
+// getGuaranteedBudgetBytes subtracts what the other regions have exposed, or may expose on their
+// measured rates.
+func (l *Link) getGuaranteedBudgetBytes(now time.Duration) uint64 {
+	budgetBytes := l.getGuaranteedBytes(now)
+	for _, other := range l.region.otherRegions {
+		if budgetBytes > 0 && other.name != other.guarantee.HomeRegion {
+			measuredBytes := min(other.getAverageBudgetBytes(), other.getSustainedBudgetBytes())
+			budgetBytes = subtractSaturating(budgetBytes, max(other.load.ExposedBytes, measuredBytes))
+		}
+	}
+	return budgetBytes
+}
+
+// hasGuaranteedLogRoom reports whether the guarantee covers the node's unconfirmed log and writeBytes.
+func (l *Link) hasGuaranteedLogRoom(writeBytes uint64) bool {
+	logBytes := l.region.load.UnconfirmedBytes + writeBytes
+	for _, other := range l.region.otherRegions {
+		logBytes += other.load.UnconfirmedBytes
+	}
+	return logBytes <= l.getGuaranteedBytes(l.sampleTime)
+}
+
+// IsCongested reports whether the link has recently had a standing queue or a stall.
+func (l *Link) IsCongested(now time.Duration) bool { return l.isSaturated() || l.IsSuspended(now) }
+
+// HasDelayedBatch reports whether a batch in flight has waited in a queue.
+func (l *Link) HasDelayedBatch(now time.Duration) bool {
+	return l.getOldestBatchAge(now) > l.roundTrip+QueueTime/2
+}
