@@ -46,3 +46,11 @@ func TestLossWindowHoldsWhenTheRemainingLinkIsTwelveTimesSlower(t *testing.T) {
 	c.runLocal("link", "east", "north", "--bandwidth", "2MB")
 	c.checkLossWindowAfterFall(24e6, func() { c.runLocal("partition", "east", "west") })
 }
+
+// The links deliver exactly the guarantee, and a load of eight times that starts from idle.
+func TestLossWindowHoldsAtTheGuaranteedBandwidth(t *testing.T) {
+	c := startCluster(t, "--guaranteed-bandwidth", "3MB")
+	c.runLocal("link", "east", "north", "--bandwidth", "3MB")
+	c.runLocal("link", "east", "west", "--bandwidth", "3MB")
+	c.checkLossWindowAfterFall(24e6, func() { c.runLocal("partition", "east", "west") })
+}
