@@ -142,6 +142,10 @@ func (l *Link) getMinBudgetBytes(now time.Duration) uint64 {
 	if l.region.guarantee.IsWithheld {
 		return 0
 	}
+	return max(l.getDefaultMinBudgetBytes(now), l.getGuaranteedBudgetBytes(now))
+}
+
+func (l *Link) getDefaultMinBudgetBytes(now time.Duration) uint64 {
 	// The node's regions share the minimum, because a witness's region may have to receive all backlogs.
 	minBytes := uint64(MinBudgetBytes)
 	for _, other := range l.region.otherRegions {
@@ -151,7 +155,7 @@ func (l *Link) getMinBudgetBytes(now time.Duration) uint64 {
 		}
 		minBytes = subtractSaturating(minBytes, subtractSaturating(other.load.ExposedBytes, coveredBytes))
 	}
-	return max(minBytes, l.getGuaranteedBudgetBytes(now))
+	return minBytes
 }
 
 // getMeasuredBudgetBytes returns BudgetTime of the rate of a that the link's state justifies.
