@@ -28,6 +28,7 @@ type commitState struct {
 	mirrorBytes         int
 	isRequestedByMirror bool
 	follower            followerCommit
+	pacer               commitPacer
 	// hasUnsavedPositions means that the identity has a peer's position that the store lacks.
 	hasUnsavedPositions bool
 }
@@ -58,7 +59,7 @@ func (e *Engine) isDiskStalled(now time.Duration) bool {
 func (c *commitState) resetForStart(now time.Duration) {
 	*c = commitState{
 		isRunning: true, startTime: now, startCount: c.startCount + 1, durablePosition: c.durablePosition,
-		owners: make([]*owner, 0, len(c.owners)), follower: c.follower,
+		owners: make([]*owner, 0, len(c.owners)), follower: c.follower, pacer: c.pacer,
 		takesDeferredWrite: c.hasDeferredWrite,
 	}
 }
@@ -71,6 +72,9 @@ func (e *Engine) startCommit(now time.Duration) {
 	if len(c.owners)+len(c.callbacks) == 0 && e.delayFollowerCommit(now) {
 		return
 	}
+	if len(c.callbacks) == 0 && e.delayPacedCommit(now) {
+		return
+	}
 	e.addPositionsToCommit()
 	c.follower.recordCommitStart(len(c.owners) > 0, now)
 	owners, receivers, callbacks := c.owners, c.receivers, c.callbacks
@@ -81,6 +85,7 @@ func (e *Engine) startCommit(now time.Duration) {
 	c.resetForStart(now)
 	for _, o := range owners {
 		o.isAwaitingCommit, o.committing = false, o.appended
+		c.pacer.recordWriter(o.group.id, e.tickCount)
 		o.mirror.scheduleSend()
 		o.mirrorLearner.scheduleSend()
 	}

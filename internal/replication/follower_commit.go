@@ -14,8 +14,8 @@ const (
 type followerCommit struct {
 	// deadline is followerCommitDelay after the start of the last commit with an owner's record.
 	// A node whose owners do not write therefore delays nothing.
-	deadline   time.Duration
-	isTimerSet bool
+	deadline time.Duration
+	timer    workTimer
 	// pendingBytes and hasSynchronousRecord describe the records for the next commit.
 	pendingBytes         int
 	hasSynchronousRecord bool
@@ -38,12 +38,6 @@ func (e *Engine) delayFollowerCommit(now time.Duration) bool {
 	if f.isDue(now) {
 		return false
 	}
-	if !f.isTimerSet {
-		f.isTimerSet = true
-		e.scheduler.PostAfter(f.deadline-now, func() {
-			f.isTimerSet = false
-			e.scheduleWork()
-		})
-	}
+	e.scheduleWorkAfter(&f.timer, f.deadline-now)
 	return true
 }
