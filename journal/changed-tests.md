@@ -437,3 +437,10 @@ A rebuilt standby is now evicted at 94% instead of 89%. These changes have had n
 | `TestOverwritesSucceedAfterEviction` | Is `TestOverwritesSucceedOnNearlyFullRebuiltStandby`, with the same workload, and requires success |
 | `TestFastWriterGetsTheSpaceOfAWitnessCopy` | Requires the success of every write, and so repeats none |
 | The record of `startTestMirror` | Has a standby. Without one the mirror's copy is the group's second, which stays up to 89% |
+
+## Statistics of volumes
+
+| Change | Reason |
+|---|---|
+| `TestMonitorReachesOnlyStatusAndListings` permits `GetVolumeCounters` | The new call changes nothing, and a monitor reads the same counters at `/metrics/volumes`. Every other method keeps its expectation |
+| `TestMetricsReferenceIsCurrent` also scrapes `/metrics/volumes` | The reference covers the new path |

@@ -18,3 +18,11 @@ scrape_configs:
     tls_config: *monitor
     static_configs:
       - targets: ["10.0.1.1:11400", "10.0.2.1:11400", "10.0.3.1:11400"] # Each api_address
+  # 63 series for each active volume. Enable it if your Prometheus has room for them.
+  # - job_name: epochvol-volumes
+  #   metrics_path: /metrics/volumes
+  #   scrape_interval: 60s
+  #   scheme: https
+  #   tls_config: *monitor
+  #   static_configs:
+  #     - targets: ["10.0.1.1:11200", "10.0.2.1:11200", "10.0.3.1:11200"] # Each control_address

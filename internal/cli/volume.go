@@ -20,7 +20,7 @@ func newVolumeCommand(app *application) *cobra.Command {
 		newVolumeCreateCommand(app), newVolumeListCommand(app), newVolumeURICommand(app), newVolumeShowCommand(app),
 		newVolumeDeleteCommand(app), newVolumeResizeCommand(app), newVolumeVerifyCommand(app),
 		newVolumeUpdateCommand(app), newVolumeSwitchoverCommand(app), newVolumePromoteCommand(app),
-		newVolumeReleaseCommand(app))
+		newVolumeReleaseCommand(app), newVolumeStatsCommand(app))
 	return command
 }
 

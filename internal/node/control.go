@@ -37,6 +37,7 @@ func (i *instance) newControlHandler() http.Handler {
 	router.Handle(servicePath, network.RequireRole(service, security.RoleController))
 	router.Handle("GET /debug/pprof/", network.RequireRole(profiles, security.RoleAdministrator))
 	router.Handle("GET /metrics", i.refuseUnlistedNodes(i.newMetricsHandler()))
+	router.Handle("GET /metrics/volumes", i.refuseUnlistedNodes(i.newVolumeMetricsHandler()))
 	router.Handle("GET /healthz", i.newProbeHandler(false))
 	router.Handle("GET /readyz", i.newProbeHandler(true))
 	return router

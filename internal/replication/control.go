@@ -46,6 +46,8 @@ func (e *Engine) HandleRequest(request *wire.NodeRequest, reply func(*wire.NodeR
 		} else {
 			reply(&wire.NodeResponse{Drill: result})
 		}
+	case *wire.NodeRequest_VolumeCounters:
+		reply(e.sampleVolumeCounters(kind.VolumeCounters))
 	case *wire.NodeRequest_Dump:
 		dump := &wire.DumpResult{Node: proto.CloneOf(e.identity)}
 		for _, g := range e.listGroups() {

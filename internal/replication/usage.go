@@ -33,12 +33,6 @@ type TenantMetrics struct {
 	ThrottledTime time.Duration
 }
 
-// volumeActivity counts a volume's requests since the last measurement of the load.
-type volumeActivity struct {
-	requestCount, payloadBytes uint64
-	totalLatency               time.Duration
-}
-
 // tenantMetricsCache saves a lookup for each request.
 type tenantMetricsCache struct {
 	// metrics is nil until the first request. It belongs to tenantName.
@@ -48,7 +42,9 @@ type tenantMetricsCache struct {
 
 type ownerUsage struct {
 	tenant  tenantMetricsCache
-	volumes map[store.VolumeID]*volumeActivity
+	volumes map[store.VolumeID]*volumeUsage
+	// volumesTenant is the tenant whose requests volumes counts.
+	volumesTenant string
 }
 
 type nodeUsage struct {
@@ -61,6 +57,9 @@ type nodeUsage struct {
 // addThrottledTime counts the time for which a limit of the volume has delayed a request.
 func (h *Handle) addThrottledTime(duration time.Duration) {
 	h.getTenantMetrics().ThrottledTime += duration
+	if h.owner != nil {
+		h.owner.getVolumeUsage(h.volume).counters.LimitThrottledTime += duration
+	}
 }
 
 // startRequest prepares request for completeRequest.
@@ -68,8 +67,9 @@ func (h *Handle) startRequest(request *blockio.Request) {
 	request.VolumeID, request.StartTime = uint32(h.volume), h.group.engine.getTime()
 }
 
-func (m *TenantMetrics) addRequest(request *blockio.Request, latency time.Duration) (payloadBytes uint64) {
-	operation := operationWrite
+// classifyRequest returns an index of OperationNames, and the bytes that request transfers.
+func classifyRequest(request *blockio.Request) (operation int, payloadBytes uint64) {
+	operation = operationWrite
 	switch request.Command {
 	case blockio.CommandWrite:
 		payloadBytes = uint64(request.Length)
@@ -81,31 +81,33 @@ func (m *TenantMetrics) addRequest(request *blockio.Request, latency time.Durati
 		operation = operationFlush
 	case blockio.CommandTrim, blockio.CommandWriteZeroes:
 	}
+	return operation, payloadBytes
+}
+
+func (m *TenantMetrics) addRequest(operation int, payloadBytes uint64, latency time.Duration) {
 	m.Latencies[operation].addDuration(latency)
 	m.PayloadBytes[operation] += payloadBytes
-	return payloadBytes
 }
 
 // countPinnedRead counts a successful read of a snapshot or a drill.
 func (h *Handle) countPinnedRead(request *blockio.Request) {
-	h.getTenantMetrics().addRequest(request, h.group.engine.getTime()-request.StartTime)
+	operation, payloadBytes := classifyRequest(request)
+	h.getTenantMetrics().addRequest(operation, payloadBytes, h.group.engine.getTime()-request.StartTime)
 }
 
 // completeRequest counts request, and answers it with success.
 func (o *owner) completeRequest(request *blockio.Request, now time.Duration) {
 	latency := now - request.StartTime
 	tenant := o.engine.usage.getTenantMetrics(o.group, &o.usage.tenant)
-	payloadBytes := tenant.addRequest(request, latency)
-	volume := o.getVolumeActivity(store.VolumeID(request.VolumeID))
-	volume.requestCount++
-	volume.payloadBytes += payloadBytes
-	volume.totalLatency += latency
+	operation, payloadBytes := classifyRequest(request)
+	tenant.addRequest(operation, payloadBytes, latency)
+	volume := o.getVolumeUsage(store.VolumeID(request.VolumeID))
+	volume.counters.Operations[operation].addRequest(payloadBytes, latency)
+	if operation == operationWrite {
+		volume.counters.ReplicationThrottledTime += o.getReplicationDelay(request, now)
+	}
 	o.attachLease(request)
 	request.CompleteRequest(nil)
-}
-
-func (o *owner) getVolumeActivity(id store.VolumeID) *volumeActivity {
-	return findOrCreateEntry(&o.usage.volumes, id)
 }
 
 func findOrCreateEntry[Key comparable, Value any](entries *map[Key]*Value, key Key) *Value {
@@ -155,25 +157,25 @@ func (e *Engine) collectTenantMetrics() map[string]TenantMetrics {
 	return copies
 }
 
-// rankVolumes ends the present interval of every volumeActivity.
+// rankVolumes ends the present interval of the rankings.
 func (e *Engine) rankVolumes(owners []*owner, now time.Duration) {
 	seconds := (now - max(e.usage.rankingTime, e.startTime)).Seconds()
 	var activities []*wire.VolumeActivity
 	for _, o := range owners {
 		record := o.group.metadata.Record
-		for id, activity := range o.usage.volumes {
+		for id, usage := range o.usage.volumes {
+			activity := usage.finishRankingInterval()
 			volume := record.FindVolumeByID(uint32(id))
 			if volume == nil {
 				delete(o.usage.volumes, id)
-			} else if activity.requestCount > 0 {
+			} else if activity.RequestCount > 0 {
 				activities = append(activities, &wire.VolumeActivity{
 					Name: volume.Name, Tenant: record.Tenant,
-					RequestsPerSecond:  float64(activity.requestCount) / seconds,
-					BytesPerSecond:     float64(activity.payloadBytes) / seconds,
-					MeanLatencySeconds: activity.totalLatency.Seconds() / float64(activity.requestCount),
+					RequestsPerSecond:  float64(activity.RequestCount) / seconds,
+					BytesPerSecond:     float64(activity.PayloadBytes) / seconds,
+					MeanLatencySeconds: activity.TotalLatency.Seconds() / float64(activity.RequestCount),
 				})
 			}
-			*activity = volumeActivity{}
 		}
 	}
 	e.usage.busiestVolumes = wire.SelectBusiestVolumes(activities)

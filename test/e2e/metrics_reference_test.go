@@ -28,8 +28,8 @@ const (
 )
 
 // scrapeReferenceRows returns a table row for each metric of a process, sorted by name.
-func (c *testCluster) scrapeReferenceRows(processName string) (rows []string) {
-	_, body, err := c.fetchPath(processName, "/metrics")
+func (c *testCluster) scrapeReferenceRows(processName, path string) (rows []string) {
+	_, body, err := c.fetchPath(processName, path)
 	requireSuccess(c.t, err)
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(strings.NewReader(body))
@@ -49,7 +49,7 @@ func (c *testCluster) scrapeReferenceRows(processName string) (rows []string) {
 	return rows
 }
 
-func formatMetricsReference(nodeRows, controllerRows []string) string {
+func formatMetricsReference(nodeRows, volumeRows, controllerRows []string) string {
 	var common, node, controller strings.Builder
 	for _, row := range nodeRows {
 		if slices.Contains(controllerRows, row) {
@@ -67,6 +67,8 @@ func formatMetricsReference(nodeRows, controllerRows []string) string {
 	return metricsReferenceHeader +
 		"\n## Every process" + tableHeader + common.String() +
 		"\n## Nodes" + tableHeader + node.String() +
+		"\n## Volumes\n\nEach node serves these at `/metrics/volumes`, for the [volumes that it owns](tenants.md#statistics-of-a-volume)." +
+		tableHeader + strings.Join(volumeRows, "") +
 		"\n## Controllers\n\nOnly the active controller exports the metrics of the whole cluster." +
 		tableHeader + controller.String()
 }
@@ -100,8 +102,9 @@ func TestMetricsReferenceIsCurrent(t *testing.T) {
 	defer device.Close()
 	requireSuccess(t, device.WriteZeroes(0, 4096))
 
-	controllerRows := c.scrapeReferenceRows(c.getStatus().GetActiveController())
-	expected := formatMetricsReference(c.scrapeReferenceRows("west-1"), controllerRows)
+	controllerRows := c.scrapeReferenceRows(c.getStatus().GetActiveController(), "/metrics")
+	volumeRows := c.scrapeReferenceRows("west-1", "/metrics/volumes")
+	expected := formatMetricsReference(c.scrapeReferenceRows("west-1", "/metrics"), volumeRows, controllerRows)
 	for _, name := range listMetricLiterals(t) {
 		if !strings.Contains(expected, "`"+name+"`") {
 			t.Fatalf("no process exports %s: this test must cause its first value", name)

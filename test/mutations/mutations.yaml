@@ -3889,3 +3889,27 @@
     - file: internal/replication/flow/guarantee.go
       old: "max(other.load.ExposedBytes, measuredBytes)"
       new: "measuredBytes"
+- name: volume-counters-of-another-tenant
+  rule: A tenant measures only its own volumes
+  package: ./test/e2e
+  test: TestTenantMeasuresOnlyItsOwnVolumes
+  edits:
+    - file: internal/coordinator/admin_volume_counters.go
+      old: "c.getCallerTenant(request))"
+      new: "c.getCallerTenant(nil))"
+- name: volume-counters-of-former-tenant
+  rule: A volume's counters restart when it gets another tenant
+  package: ./internal/replication
+  test: TestVolumeCountersOutlastRankingsAndRestartWithTheTenant
+  edits:
+    - file: internal/replication/volume_counters.go
+      old: "o.usage.volumes, o.usage.volumesTenant = nil, tenant"
+      new: "o.usage.volumesTenant = tenant"
+- name: setup-accepts-unmounted-disk
+  rule: Setup refuses a disk's directory on the root filesystem
+  package: ./internal/hostsetup
+  test: TestUnmountedDiskIsRefused
+  edits:
+    - file: internal/hostsetup/disks.go
+      old: "case hasSeveralDisks && otherPath != diskPath:"
+      new: "case false && hasSeveralDisks && otherPath != diskPath:"

@@ -5685,7 +5685,7 @@ var File_epochvol_v1_admin_proto protoreflect.FileDescriptor
 
 const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x18epochvol/v1/events.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe1\x0f\n" +
+	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x18epochvol/v1/events.proto\x1a\x17epochvol/v1/stats.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe1\x0f\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uri\x18\x02 \x01(\tR\x03uri\x12\x16\n" +
@@ -6222,7 +6222,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x16\n" +
-	"\x14DeleteTenantResponse2\x9e\x12\n" +
+	"\x14DeleteTenantResponse2\xfc\x12\n" +
 	"\fAdminService\x12V\n" +
 	"\rCreateVolumes\x12!.epochvol.v1.CreateVolumesRequest\x1a\".epochvol.v1.CreateVolumesResponse\x12U\n" +
 	"\vListVolumes\x12\x1f.epochvol.v1.ListVolumesRequest\x1a .epochvol.v1.ListVolumesResponse\"\x03\x90\x02\x01\x12V\n" +
@@ -6230,7 +6230,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\fResizeVolume\x12 .epochvol.v1.ResizeVolumeRequest\x1a!.epochvol.v1.ResizeVolumeResponse\x12S\n" +
 	"\fUpdateVolume\x12 .epochvol.v1.UpdateVolumeRequest\x1a!.epochvol.v1.UpdateVolumeResponse\x12b\n" +
 	"\x11UpdateAttachments\x12%.epochvol.v1.UpdateAttachmentsRequest\x1a&.epochvol.v1.UpdateAttachmentsResponse\x12S\n" +
-	"\fVerifyVolume\x12 .epochvol.v1.VerifyVolumeRequest\x1a!.epochvol.v1.VerifyVolumeResponse\x12P\n" +
+	"\fVerifyVolume\x12 .epochvol.v1.VerifyVolumeRequest\x1a!.epochvol.v1.VerifyVolumeResponse\x12\\\n" +
+	"\x11GetVolumeCounters\x12%.epochvol.v1.GetVolumeCountersRequest\x1a\x1b.epochvol.v1.VolumeCounters\"\x03\x90\x02\x01\x12P\n" +
 	"\vMoveVolumes\x12\x1f.epochvol.v1.MoveVolumesRequest\x1a .epochvol.v1.MoveVolumesResponse\x12V\n" +
 	"\rPromoteVolume\x12!.epochvol.v1.PromoteVolumeRequest\x1a\".epochvol.v1.PromoteVolumeResponse\x12[\n" +
 	"\rListFailovers\x12!.epochvol.v1.ListFailoversRequest\x1a\".epochvol.v1.ListFailoversResponse\"\x03\x90\x02\x01\x12^\n" +
@@ -6344,10 +6345,12 @@ var file_epochvol_v1_admin_proto_goTypes = []any{
 	nil,                               // 73: epochvol.v1.GetStatusResponse.FullCopyCountsEntry
 	nil,                               // 74: epochvol.v1.UpdateDrillResponse.UrisEntry
 	(*timestamppb.Timestamp)(nil),     // 75: google.protobuf.Timestamp
-	(*ListEventsRequest)(nil),         // 76: epochvol.v1.ListEventsRequest
-	(*ListIncidentsRequest)(nil),      // 77: epochvol.v1.ListIncidentsRequest
-	(*ListEventsResponse)(nil),        // 78: epochvol.v1.ListEventsResponse
-	(*ListIncidentsResponse)(nil),     // 79: epochvol.v1.ListIncidentsResponse
+	(*GetVolumeCountersRequest)(nil),  // 76: epochvol.v1.GetVolumeCountersRequest
+	(*ListEventsRequest)(nil),         // 77: epochvol.v1.ListEventsRequest
+	(*ListIncidentsRequest)(nil),      // 78: epochvol.v1.ListIncidentsRequest
+	(*VolumeCounters)(nil),            // 79: epochvol.v1.VolumeCounters
+	(*ListEventsResponse)(nil),        // 80: epochvol.v1.ListEventsResponse
+	(*ListIncidentsResponse)(nil),     // 81: epochvol.v1.ListIncidentsResponse
 }
 var file_epochvol_v1_admin_proto_depIdxs = []int32{
 	7,  // 0: epochvol.v1.Volume.backfill:type_name -> epochvol.v1.Backfill
@@ -6404,55 +6407,57 @@ var file_epochvol_v1_admin_proto_depIdxs = []int32{
 	59, // 51: epochvol.v1.AdminService.UpdateVolume:input_type -> epochvol.v1.UpdateVolumeRequest
 	4,  // 52: epochvol.v1.AdminService.UpdateAttachments:input_type -> epochvol.v1.UpdateAttachmentsRequest
 	17, // 53: epochvol.v1.AdminService.VerifyVolume:input_type -> epochvol.v1.VerifyVolumeRequest
-	20, // 54: epochvol.v1.AdminService.MoveVolumes:input_type -> epochvol.v1.MoveVolumesRequest
-	23, // 55: epochvol.v1.AdminService.PromoteVolume:input_type -> epochvol.v1.PromoteVolumeRequest
-	27, // 56: epochvol.v1.AdminService.ListFailovers:input_type -> epochvol.v1.ListFailoversRequest
-	30, // 57: epochvol.v1.AdminService.ListLostWrites:input_type -> epochvol.v1.ListLostWritesRequest
-	32, // 58: epochvol.v1.AdminService.AddLostWrites:input_type -> epochvol.v1.AddLostWritesRequest
-	37, // 59: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
-	76, // 60: epochvol.v1.AdminService.ListEvents:input_type -> epochvol.v1.ListEventsRequest
-	77, // 61: epochvol.v1.AdminService.ListIncidents:input_type -> epochvol.v1.ListIncidentsRequest
-	43, // 62: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
-	45, // 63: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
-	47, // 64: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
-	49, // 65: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
-	63, // 66: epochvol.v1.AdminService.CreateTenant:input_type -> epochvol.v1.CreateTenantRequest
-	65, // 67: epochvol.v1.AdminService.ListTenants:input_type -> epochvol.v1.ListTenantsRequest
-	67, // 68: epochvol.v1.AdminService.UpdateTenant:input_type -> epochvol.v1.UpdateTenantRequest
-	69, // 69: epochvol.v1.AdminService.DeleteTenant:input_type -> epochvol.v1.DeleteTenantRequest
-	51, // 70: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
-	53, // 71: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
-	55, // 72: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
-	57, // 73: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
-	10, // 74: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
-	12, // 75: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
-	14, // 76: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
-	16, // 77: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
-	61, // 78: epochvol.v1.AdminService.UpdateVolume:output_type -> epochvol.v1.UpdateVolumeResponse
-	5,  // 79: epochvol.v1.AdminService.UpdateAttachments:output_type -> epochvol.v1.UpdateAttachmentsResponse
-	18, // 80: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
-	22, // 81: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
-	24, // 82: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
-	28, // 83: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
-	31, // 84: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
-	33, // 85: epochvol.v1.AdminService.AddLostWrites:output_type -> epochvol.v1.AddLostWritesResponse
-	38, // 86: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
-	78, // 87: epochvol.v1.AdminService.ListEvents:output_type -> epochvol.v1.ListEventsResponse
-	79, // 88: epochvol.v1.AdminService.ListIncidents:output_type -> epochvol.v1.ListIncidentsResponse
-	44, // 89: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
-	46, // 90: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
-	48, // 91: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
-	50, // 92: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
-	64, // 93: epochvol.v1.AdminService.CreateTenant:output_type -> epochvol.v1.CreateTenantResponse
-	66, // 94: epochvol.v1.AdminService.ListTenants:output_type -> epochvol.v1.ListTenantsResponse
-	68, // 95: epochvol.v1.AdminService.UpdateTenant:output_type -> epochvol.v1.UpdateTenantResponse
-	70, // 96: epochvol.v1.AdminService.DeleteTenant:output_type -> epochvol.v1.DeleteTenantResponse
-	52, // 97: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
-	54, // 98: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
-	56, // 99: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
-	58, // 100: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
-	74, // [74:101] is the sub-list for method output_type
-	47, // [47:74] is the sub-list for method input_type
+	76, // 54: epochvol.v1.AdminService.GetVolumeCounters:input_type -> epochvol.v1.GetVolumeCountersRequest
+	20, // 55: epochvol.v1.AdminService.MoveVolumes:input_type -> epochvol.v1.MoveVolumesRequest
+	23, // 56: epochvol.v1.AdminService.PromoteVolume:input_type -> epochvol.v1.PromoteVolumeRequest
+	27, // 57: epochvol.v1.AdminService.ListFailovers:input_type -> epochvol.v1.ListFailoversRequest
+	30, // 58: epochvol.v1.AdminService.ListLostWrites:input_type -> epochvol.v1.ListLostWritesRequest
+	32, // 59: epochvol.v1.AdminService.AddLostWrites:input_type -> epochvol.v1.AddLostWritesRequest
+	37, // 60: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
+	77, // 61: epochvol.v1.AdminService.ListEvents:input_type -> epochvol.v1.ListEventsRequest
+	78, // 62: epochvol.v1.AdminService.ListIncidents:input_type -> epochvol.v1.ListIncidentsRequest
+	43, // 63: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
+	45, // 64: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
+	47, // 65: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
+	49, // 66: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
+	63, // 67: epochvol.v1.AdminService.CreateTenant:input_type -> epochvol.v1.CreateTenantRequest
+	65, // 68: epochvol.v1.AdminService.ListTenants:input_type -> epochvol.v1.ListTenantsRequest
+	67, // 69: epochvol.v1.AdminService.UpdateTenant:input_type -> epochvol.v1.UpdateTenantRequest
+	69, // 70: epochvol.v1.AdminService.DeleteTenant:input_type -> epochvol.v1.DeleteTenantRequest
+	51, // 71: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
+	53, // 72: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
+	55, // 73: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
+	57, // 74: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
+	10, // 75: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
+	12, // 76: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
+	14, // 77: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
+	16, // 78: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
+	61, // 79: epochvol.v1.AdminService.UpdateVolume:output_type -> epochvol.v1.UpdateVolumeResponse
+	5,  // 80: epochvol.v1.AdminService.UpdateAttachments:output_type -> epochvol.v1.UpdateAttachmentsResponse
+	18, // 81: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
+	79, // 82: epochvol.v1.AdminService.GetVolumeCounters:output_type -> epochvol.v1.VolumeCounters
+	22, // 83: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
+	24, // 84: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
+	28, // 85: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
+	31, // 86: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
+	33, // 87: epochvol.v1.AdminService.AddLostWrites:output_type -> epochvol.v1.AddLostWritesResponse
+	38, // 88: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
+	80, // 89: epochvol.v1.AdminService.ListEvents:output_type -> epochvol.v1.ListEventsResponse
+	81, // 90: epochvol.v1.AdminService.ListIncidents:output_type -> epochvol.v1.ListIncidentsResponse
+	44, // 91: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
+	46, // 92: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
+	48, // 93: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
+	50, // 94: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
+	64, // 95: epochvol.v1.AdminService.CreateTenant:output_type -> epochvol.v1.CreateTenantResponse
+	66, // 96: epochvol.v1.AdminService.ListTenants:output_type -> epochvol.v1.ListTenantsResponse
+	68, // 97: epochvol.v1.AdminService.UpdateTenant:output_type -> epochvol.v1.UpdateTenantResponse
+	70, // 98: epochvol.v1.AdminService.DeleteTenant:output_type -> epochvol.v1.DeleteTenantResponse
+	52, // 99: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
+	54, // 100: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
+	56, // 101: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
+	58, // 102: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
+	75, // [75:103] is the sub-list for method output_type
+	47, // [47:75] is the sub-list for method input_type
 	47, // [47:47] is the sub-list for extension type_name
 	47, // [47:47] is the sub-list for extension extendee
 	0,  // [0:47] is the sub-list for field type_name
@@ -6464,6 +6469,7 @@ func file_epochvol_v1_admin_proto_init() {
 		return
 	}
 	file_epochvol_v1_events_proto_init()
+	file_epochvol_v1_stats_proto_init()
 	file_epochvol_v1_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	file_epochvol_v1_admin_proto_msgTypes[7].OneofWrappers = []any{}
 	file_epochvol_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}

@@ -14,6 +14,7 @@ import (
 var monitorProcedures = []string{
 	epochvolv1connect.AdminServiceGetStatusProcedure,
 	epochvolv1connect.AdminServiceListVolumesProcedure,
+	epochvolv1connect.AdminServiceGetVolumeCountersProcedure,
 	epochvolv1connect.AdminServiceListFailoversProcedure,
 	epochvolv1connect.AdminServiceListLostWritesProcedure,
 	epochvolv1connect.AdminServiceListSnapshotsProcedure,

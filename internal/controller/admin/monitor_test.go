@@ -39,7 +39,7 @@ func TestMonitorReachesOnlyStatusAndListings(t *testing.T) {
 	methods := epochvolv1.File_epochvol_v1_admin_proto.Services().ByName("AdminService").Methods()
 	for index := range methods.Len() {
 		method := string(methods.Get(index).Name())
-		isReadOnly := method == "GetStatus" || strings.HasPrefix(method, "List")
+		isReadOnly := method == "GetStatus" || method == "GetVolumeCounters" || strings.HasPrefix(method, "List")
 		if code := callAsMonitor(t, method, "{}").Code; (code == http.StatusForbidden) == isReadOnly {
 			t.Errorf("%s: the status is %d with isReadOnly=%t", method, code, isReadOnly)
 		}

@@ -54,6 +54,7 @@ type service struct {
 
 	forwardedEventCallCount atomic.Int32
 	forwardedTenantCalls    callerSlots
+	counterCalls            callerSlots
 }
 
 // NewHandler returns the path and the handler of the API.
@@ -65,6 +66,7 @@ func NewHandler(options Options, handlerOptions ...connect.HandlerOption) (strin
 		incidentPacer: newListingPacer(),
 
 		forwardedTenantCalls: callerSlots{slotCount: maxForwardedTenantCallCount},
+		counterCalls:         callerSlots{slotCount: maxCounterCallCount},
 	}
 	audit := connect.WithInterceptors(NewAuditInterceptor(options.Logger))
 	path, handler := newAdminHandler(full, audit, connect.WithHandlerOptions(handlerOptions...))

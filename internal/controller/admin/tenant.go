@@ -19,6 +19,7 @@ import (
 // tenantProcedures lists what a tenant may call.
 var tenantProcedures = []string{
 	epochvolv1connect.AdminServiceListVolumesProcedure,
+	epochvolv1connect.AdminServiceGetVolumeCountersProcedure,
 	epochvolv1connect.AdminServiceListFailoversProcedure,
 	epochvolv1connect.AdminServiceListLostWritesProcedure,
 	epochvolv1connect.AdminServiceAddLostWritesProcedure,

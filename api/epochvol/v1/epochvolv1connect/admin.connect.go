@@ -60,6 +60,9 @@ const (
 	// AdminServiceVerifyVolumeProcedure is the fully-qualified name of the AdminService's VerifyVolume
 	// RPC.
 	AdminServiceVerifyVolumeProcedure = "/epochvol.v1.AdminService/VerifyVolume"
+	// AdminServiceGetVolumeCountersProcedure is the fully-qualified name of the AdminService's
+	// GetVolumeCounters RPC.
+	AdminServiceGetVolumeCountersProcedure = "/epochvol.v1.AdminService/GetVolumeCounters"
 	// AdminServiceMoveVolumesProcedure is the fully-qualified name of the AdminService's MoveVolumes
 	// RPC.
 	AdminServiceMoveVolumesProcedure = "/epochvol.v1.AdminService/MoveVolumes"
@@ -132,6 +135,8 @@ type AdminServiceClient interface {
 	UpdateAttachments(context.Context, *v1.UpdateAttachmentsRequest) (*v1.UpdateAttachmentsResponse, error)
 	// Reads every block on the owner and on the standby at one sequence, and compares the digests.
 	VerifyVolume(context.Context, *v1.VerifyVolumeRequest) (*v1.VerifyVolumeResponse, error)
+	// Reads the present totals of the volume's requests from its owner.
+	GetVolumeCounters(context.Context, *v1.GetVolumeCountersRequest) (*v1.VolumeCounters, error)
 	// Starts lossless changes of owner. A volume has moved once its target_region is empty.
 	MoveVolumes(context.Context, *v1.MoveVolumesRequest) (*v1.MoveVolumesResponse, error)
 	// Fails a volume over to its standby now.
@@ -216,6 +221,13 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceVerifyVolumeProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("VerifyVolume")),
+			connect.WithClientOptions(opts...),
+		),
+		getVolumeCounters: connect.NewClient[v1.GetVolumeCountersRequest, v1.VolumeCounters](
+			httpClient,
+			baseURL+AdminServiceGetVolumeCountersProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("GetVolumeCounters")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		moveVolumes: connect.NewClient[v1.MoveVolumesRequest, v1.MoveVolumesResponse](
@@ -354,6 +366,7 @@ type adminServiceClient struct {
 	updateVolume      *connect.Client[v1.UpdateVolumeRequest, v1.UpdateVolumeResponse]
 	updateAttachments *connect.Client[v1.UpdateAttachmentsRequest, v1.UpdateAttachmentsResponse]
 	verifyVolume      *connect.Client[v1.VerifyVolumeRequest, v1.VerifyVolumeResponse]
+	getVolumeCounters *connect.Client[v1.GetVolumeCountersRequest, v1.VolumeCounters]
 	moveVolumes       *connect.Client[v1.MoveVolumesRequest, v1.MoveVolumesResponse]
 	promoteVolume     *connect.Client[v1.PromoteVolumeRequest, v1.PromoteVolumeResponse]
 	listFailovers     *connect.Client[v1.ListFailoversRequest, v1.ListFailoversResponse]
@@ -433,6 +446,15 @@ func (c *adminServiceClient) UpdateAttachments(ctx context.Context, req *v1.Upda
 // VerifyVolume calls epochvol.v1.AdminService.VerifyVolume.
 func (c *adminServiceClient) VerifyVolume(ctx context.Context, req *v1.VerifyVolumeRequest) (*v1.VerifyVolumeResponse, error) {
 	response, err := c.verifyVolume.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetVolumeCounters calls epochvol.v1.AdminService.GetVolumeCounters.
+func (c *adminServiceClient) GetVolumeCounters(ctx context.Context, req *v1.GetVolumeCountersRequest) (*v1.VolumeCounters, error) {
+	response, err := c.getVolumeCounters.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -634,6 +656,8 @@ type AdminServiceHandler interface {
 	UpdateAttachments(context.Context, *v1.UpdateAttachmentsRequest) (*v1.UpdateAttachmentsResponse, error)
 	// Reads every block on the owner and on the standby at one sequence, and compares the digests.
 	VerifyVolume(context.Context, *v1.VerifyVolumeRequest) (*v1.VerifyVolumeResponse, error)
+	// Reads the present totals of the volume's requests from its owner.
+	GetVolumeCounters(context.Context, *v1.GetVolumeCountersRequest) (*v1.VolumeCounters, error)
 	// Starts lossless changes of owner. A volume has moved once its target_region is empty.
 	MoveVolumes(context.Context, *v1.MoveVolumesRequest) (*v1.MoveVolumesResponse, error)
 	// Fails a volume over to its standby now.
@@ -714,6 +738,13 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceVerifyVolumeProcedure,
 		svc.VerifyVolume,
 		connect.WithSchema(adminServiceMethods.ByName("VerifyVolume")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceGetVolumeCountersHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceGetVolumeCountersProcedure,
+		svc.GetVolumeCounters,
+		connect.WithSchema(adminServiceMethods.ByName("GetVolumeCounters")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceMoveVolumesHandler := connect.NewUnaryHandlerSimple(
@@ -856,6 +887,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceUpdateAttachmentsHandler.ServeHTTP(w, r)
 		case AdminServiceVerifyVolumeProcedure:
 			adminServiceVerifyVolumeHandler.ServeHTTP(w, r)
+		case AdminServiceGetVolumeCountersProcedure:
+			adminServiceGetVolumeCountersHandler.ServeHTTP(w, r)
 		case AdminServiceMoveVolumesProcedure:
 			adminServiceMoveVolumesHandler.ServeHTTP(w, r)
 		case AdminServicePromoteVolumeProcedure:
@@ -931,6 +964,10 @@ func (UnimplementedAdminServiceHandler) UpdateAttachments(context.Context, *v1.U
 
 func (UnimplementedAdminServiceHandler) VerifyVolume(context.Context, *v1.VerifyVolumeRequest) (*v1.VerifyVolumeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("epochvol.v1.AdminService.VerifyVolume is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) GetVolumeCounters(context.Context, *v1.GetVolumeCountersRequest) (*v1.VolumeCounters, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("epochvol.v1.AdminService.GetVolumeCounters is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) MoveVolumes(context.Context, *v1.MoveVolumesRequest) (*v1.MoveVolumesResponse, error) {
