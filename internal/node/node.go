@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochvol/epochvol/internal/clock"
 	"github.com/epochvol/epochvol/internal/config"
+	"github.com/epochvol/epochvol/internal/hugepages"
 	"github.com/epochvol/epochvol/internal/network"
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/security"
@@ -66,6 +67,7 @@ func RunNode(ctx context.Context, options Options) error {
 		return err
 	}
 	p.slowdown = slowdown.StartInjector(ctx, p.Cluster, p.Name)
+	go hugepages.CollapseHeap(clockContext)
 
 	for {
 		err := p.runInstance(ctx)
