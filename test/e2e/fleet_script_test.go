@@ -24,11 +24,13 @@ printf '#!/bin/sh\nexec sh -c "$2"\n' >shell && chmod +x shell
 
 func TestFleetScriptRunsChecksAndMergesALoad(t *testing.T) {
 	requirePrograms(t, "unshare", "ip", "python3", "fio")
-	namespaceFlags := []string{"--net", "--pid", "--fork", "--kill-child", "--mount-proc"}
-	prerequisites.RequireSuccess(t, executeProgram(nil, "unshare", append(namespaceFlags, "true")...).err)
+	runInNamespaces := func(command ...string) commandResult {
+		flags := []string{"--net", "--pid", "--fork", "--kill-child", "--mount-proc"}
+		return executeProgram(nil, "unshare", append(flags, command...)...)
+	}
+	prerequisites.RequireSuccess(t, runInNamespaces("true").err)
 	acquireClusterSlot(t)
-	arguments := append(namespaceFlags, "bash", "-ec", fleetSteps, "bash", createSocketDirectory(t), binaryPath)
-	report := executeProgram(nil, "unshare", arguments...).requireOutput(t)
+	report := runInNamespaces("bash", "-ec", fleetSteps, "bash", createSocketDirectory(t), binaryPath).requireOutput(t)
 	for _, expected := range []string{
 		"| main | 7 |", "| sync | 1 |", "| 1 to 2 |", "Attached volumes: 2,", " 0 failures",
 		"Checked hosts: 1, with a violation: 0",
