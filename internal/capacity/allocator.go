@@ -51,8 +51,21 @@ func (a *Allocator) ReserveBytes(class Class, sizeBytes uint64) (reservation *Re
 	if excessBytes := int64(sizeBytes) - a.GetReservableBytes(class); sizeBytes > 0 && excessBytes > 0 {
 		return nil, uint64(excessBytes)
 	}
+	return a.AddReservation(class, sizeBytes), 0
+}
+
+// AddReservation is ReserveBytes without a check, for a transfer that has compared its result with
+// the free space. It may first free a part of sizeBytes itself.
+func (a *Allocator) AddReservation(class Class, sizeBytes uint64) *Reservation {
 	a.reservedBytes[class] += sizeBytes
-	return &Reservation{allocator: a, class: class, remainingBytes: sizeBytes}, 0
+	return &Reservation{allocator: a, class: class, remainingBytes: sizeBytes}
+}
+
+// GetFetchableBytes is GetReservableBytes for a recovery's fetch, whose limit the controller chooses.
+func (a *Allocator) GetFetchableBytes(limit Percent) int64 {
+	usage := a.getUsage()
+	takenBytes := usage.getRetainedBytes(ClassOwner) + usage.UnappliedBytes + a.SumReservedBytes(ClassOwner)
+	return int64(limit.GetBytes(usage.UsableBytes)) - int64(takenBytes)
 }
 
 // GetWritableBytes returns what the copies of class may insert now. It is 0 while client writes or a
@@ -78,16 +91,16 @@ func (r *Reservation) GetRemainingBytes() uint64 {
 	return r.remainingBytes
 }
 
-// ConsumeBytes follows the insertion of dataBytes, which the store's usage now includes.
-func (r *Reservation) ConsumeBytes(dataBytes uint64) {
-	if consumedBytes := min(dataBytes, r.GetRemainingBytes()); consumedBytes > 0 {
-		r.remainingBytes -= consumedBytes
-		r.allocator.reservedBytes[r.class] -= consumedBytes
+// LimitBytes returns all but maxBytes to the allocator, once the copy has no more than that to fill.
+func (r *Reservation) LimitBytes(maxBytes uint64) {
+	if maxBytes < r.GetRemainingBytes() {
+		r.allocator.reservedBytes[r.class] -= r.remainingBytes - maxBytes
+		r.remainingBytes = maxBytes
 	}
 }
 
 // ReleaseBytes returns the remaining bytes to the allocator. It may be called repeatedly.
-func (r *Reservation) ReleaseBytes() { r.ConsumeBytes(r.GetRemainingBytes()) }
+func (r *Reservation) ReleaseBytes() { r.LimitBytes(0) }
 
 // SetClass moves the reservation to class, after its group has gained or lost another copy.
 func (r *Reservation) SetClass(class Class) {

@@ -29,7 +29,7 @@ func TestTwoCopiesCannotReserveTheSameSpace(t *testing.T) {
 	allocator, usage := createAllocator(60, 0)
 	first, _ := allocator.ReserveBytes(ClassRemoteCopy, 20)
 	usage.LiveBytes += 5
-	first.ConsumeBytes(5)
+	first.LimitBytes(first.GetRemainingBytes() - 5)
 	_, missingBytes := allocator.ReserveBytes(ClassRemoteCopy, 20)
 	expectBytes(t, "missingBytes", missingBytes, 10)
 	first.ReleaseBytes()
@@ -47,7 +47,7 @@ func TestHigherClassTakesTheSpaceOfALowerReservation(t *testing.T) {
 	further.SetClass(ClassSecondCopy)
 	expectBytes(t, "writableBytes behind a second copy", allocator.GetWritableBytes(ClassRemoteCopy), 6)
 	further.ReleaseBytes()
-	remote.ConsumeBytes(100)
+	remote.ReleaseBytes()
 	expectBytes(t, "reservedBytes", allocator.SumReservedBytes(ClassFurtherCopy), 0)
 }
 

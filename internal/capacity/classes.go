@@ -18,24 +18,13 @@ const (
 	ClassWitness
 	// ClassStandby is the log and the catch-up of a standby.
 	ClassStandby
-	// ClassOwner is the writes to the node's own volumes.
+	// ClassOwner is the writes to the node's own volumes, and a recovery's fetch.
 	ClassOwner
 	// ClassAdmittedLog is writes that have a sequence, and that no other node can store.
 	ClassAdmittedLog
 	// ClassCount is the number of classes.
 	ClassCount
 )
-
-// GetFetchClass returns the class of a recovery's fetch that may fill its node to maxFill.
-func GetFetchClass(maxFill Percent) Class {
-	switch {
-	case maxFill <= CopyLimit:
-		return ClassSecondCopy
-	case maxFill <= OwnerLimit:
-		return ClassOwner
-	}
-	return ClassAdmittedLog
-}
 
 // Usage is one measurement of a store.
 type Usage struct {

@@ -1,9 +1,6 @@
 package replication
 
-import (
-	"github.com/epochvol/epochvol/internal/eventloop"
-	"github.com/epochvol/epochvol/internal/store"
-)
+import "github.com/epochvol/epochvol/internal/store"
 
 // findLastHeldSnapshot returns the sequence of the last snapshot in the first range, or 0.
 func (g *group) findLastHeldSnapshot() (last store.Sequence) {
@@ -16,13 +13,6 @@ func (g *group) findLastHeldSnapshot() (last store.Sequence) {
 		}
 	}
 	return last
-}
-
-// MeasureEvictableBytes implements transfer.Replica.
-func (r transferReplica) MeasureEvictableBytes(task *eventloop.Task) int64 {
-	r.engine.measureReclaimableSpace(task)
-	usage := r.engine.getSpaceUsage()
-	return int64(usage.FurtherCopyBytes + usage.SecondCopyBytes + usage.RebuiltStandbyBytes)
 }
 
 // ListSnapshotPins implements transfer.Replica.

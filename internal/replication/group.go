@@ -45,7 +45,6 @@ type group struct {
 	witnessRelay witnessRelay
 	size         sizeEstimate
 	growth       groupGrowth
-	groupSpace
 
 	isCopyingArchive bool
 

@@ -20,16 +20,13 @@ type classSpace struct {
 	// isBackfillPaused means that updateBackfillSpace last returned 0 for the class.
 	isBackfillPaused [capacity.ClassCount]bool
 	optionalCopies
-	witnessEviction witnessEviction
-	// reservingGroups have asked for the reservation of a new copy.
-	reservingGroups   []*group
+	witnessEviction   witnessEviction
 	withdrawal        reserveWithdrawal
 	isFilesystemShort bool
 }
 
 func (e *Engine) updateSpaceState() {
 	e.measureClasses()
-	e.updateCopyReservations()
 	e.updateWitnessEviction()
 	e.startEviction()
 	e.logFastestGrower()
@@ -194,7 +191,7 @@ func (g *group) getMaxPieceBytes() int {
 		return 0
 	case g.isSealed():
 		return transfer.BackfillCommitBytes
-	case g.metadata.OptionalCopy.GetIsEvicted(), !g.reserveCopySpace():
+	case g.metadata.OptionalCopy.GetIsEvicted(), !g.transfer.ReserveCopySpace():
 		return 0
 	}
 	return int(min(g.engine.updateBackfillSpace(g.getCopyClass()), transfer.BackfillCommitBytes))

@@ -11,7 +11,8 @@ import (
 
 func (e *Engine) newTransferManager() *transfer.Manager {
 	return transfer.NewManager(transfer.Options{
-		Node: transferNode{e}, Scheduler: e.scheduler, Store: e.store, Logger: e.logger,
+		Allocator: e.allocator,
+		Node:      transferNode{e}, Scheduler: e.scheduler, Store: e.store, Logger: e.logger,
 		StateChanged: &e.stateChanged, NodeName: e.options.NodeName,
 		BackfillBytesPerSecond: e.options.BackfillBytesPerSecond,
 	})

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/receipt"
 	"github.com/epochvol/epochvol/internal/store"
@@ -33,8 +34,6 @@ type backfillState struct {
 	secondCopyDeadline time.Duration
 	// Until unpinnedPriorityDeadline, only replicas with unpinned ranges scan their holes.
 	unpinnedPriorityDeadline time.Duration
-	// fetchReservedBytes is the sum of the groups' fetchReservation.
-	fetchReservedBytes int64
 }
 
 type groupBackfill struct {
@@ -50,8 +49,12 @@ type groupBackfill struct {
 	isOutOfSpace     bool
 	// The replica has the trims of its holes through trimmedThrough.
 	trimmedThrough uint64
-	// freeableBytes is what unpinning would free, and reservedBytes what the unpinned replica will gain.
-	freeableBytes, reservedBytes int64
+	// freeableBytes is what unpinning would free.
+	freeableBytes int64
+	reservation   *capacity.Reservation
+	// isAwaitingReservation means that ReserveCopySpace last returned false.
+	isAwaitingReservation bool
+	nextEstimateTime      time.Duration
 	// isShrinking means that the unpinned replica holds more than the owner's, so its trims free space.
 	isShrinking bool
 }
@@ -136,8 +139,9 @@ func (m *Manager) AdvanceBackfills() {
 	now := m.getTime()
 	m.backfill.groups = slices.DeleteFunc(m.backfill.groups, func(g *Group) bool {
 		g.CloseHoles()
-		g.updateSpaceShortage()
 		g.backfill.isListed = len(g.getHoles()) > 0 && g.getRecord() != nil
+		g.ReserveCopySpace() // The groups are in the order of their priority.
+		g.updateSpaceShortage()
 		return !g.backfill.isListed
 	})
 	m.scheduleJobs(now)
@@ -180,7 +184,7 @@ func (m *Manager) scheduleAdvance() {
 }
 
 func (g *Group) canStartBackfill(now time.Duration) bool {
-	hasWork := g.findUnscannedHole() != nil || g.needsUnpinning()
+	hasWork := g.findUnscannedHole() != nil || g.needsUnpinning() || g.needsNewEstimate()
 	return !g.backfill.isRunning && g.backfill.retryTime <= now && hasWork
 }
 
@@ -207,10 +211,13 @@ func (g *Group) runBackfill(task *eventloop.Task) {
 		g.fetch.backfillEnded.NotifyWaiters()
 	}()
 	var err error
-	if g.needsUnpinning() {
+	switch {
+	case g.needsUnpinning():
 		err = g.unpinAndTrim(task)
-	} else if g.hasWitnessBackfill() && !g.witnessBackfill.hasSpace {
+	case g.hasWitnessBackfill() && !g.witnessBackfill.hasSpace:
 		err = g.reserveWitnessSpace(task)
+	case g.needsNewEstimate():
+		err = g.renewEstimate(task)
 	}
 	for hole := g.findUnscannedHole(); hole != nil && err == nil; hole = g.findUnscannedHole() {
 		err = g.backfillHole(task, hole)
@@ -267,6 +274,7 @@ func (g *Group) scanHole(task *eventloop.Task, hole *wire.Hole, requestNext scan
 
 func (g *Group) recordProgress(hole *wire.Hole, result *Result) {
 	hole.RemainingBytes = max(hole.RemainingBytes, result.EstimatedBytes, uint64(result.DataBytes)) - uint64(result.DataBytes)
+	g.backfill.reservation.LimitBytes(g.getRemainingBytes())
 	g.backfill.transferredBytes += uint64(result.DataBytes)
 	g.backfill.totalBytes += uint64(result.DataBytes)
 	g.replica.SaveMetadata()

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/receipt"
 	"github.com/epochvol/epochvol/internal/store"
@@ -40,8 +41,10 @@ type groupFetch struct {
 	// isAwaitingRecords means that it waits for a reply, which the source times out if it makes no progress.
 	isAwaitingRecords bool
 	// growth is the measurement of a recovery's fetch that was refused.
-	growth      fetchGrowth
-	reservation fetchReservation
+	growth fetchGrowth
+	// reservation is at most remainingBytes, which the running fetch has yet to transfer.
+	reservation    *capacity.Reservation
+	remainingBytes uint64
 	// hedge is set while the fetch reads from an optional source.
 	hedge *readHedge
 }
@@ -114,7 +117,7 @@ func (m *Manager) startRecoveryFetch(fetch *wire.GroupFetch) *fetchJob {
 		if m.findCandidate(fetch) != g {
 			return ErrReplicaChanged
 		}
-		defer g.setReservation(fetchReservation{})
+		defer func() { g.fetch.reservation.ReleaseBytes() }()
 		err := g.reserveFetchSpace(task, fetch)
 		if err == nil {
 			err = g.fetchThroughFork(task, fetch, queue)

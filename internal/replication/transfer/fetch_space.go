@@ -49,32 +49,17 @@ type growthKey struct {
 	pinCount                         int
 }
 
-// fetchReservation is the space that a running fetch may still take. No other fetch counts on it.
-type fetchReservation struct{ growthBytes, transferBytes int64 }
-
-func (r fetchReservation) getBytes() int64 { return max(min(r.growthBytes, r.transferBytes), 0) }
-
-func (g *Group) setReservation(reservation fetchReservation) {
-	g.manager.backfill.fetchReservedBytes += reservation.getBytes() - g.fetch.reservation.getBytes()
-	g.fetch.reservation = reservation
-}
-
-func (g *Group) reduceReservation(receivedBytes int) {
-	reservation := g.fetch.reservation
-	reservation.transferBytes -= int64(receivedBytes)
-	g.setReservation(reservation)
-}
-
-// getUnreservedBytes returns what a further fetch may add below limit. It can be negative.
-func (m *Manager) getUnreservedBytes(limit capacity.Percent) int64 {
-	limitBytes := int64(limit.GetBytes(m.store.GetUsableBytes()))
-	return limitBytes - int64(m.store.GetClaimedBytes()) - m.backfill.fetchReservedBytes
+// reduceFetchReservation follows the insertion of receivedBytes.
+func (g *Group) reduceFetchReservation(receivedBytes int) {
+	g.fetch.remainingBytes -= min(g.fetch.remainingBytes, uint64(receivedBytes))
+	g.fetch.reservation.LimitBytes(g.fetch.remainingBytes)
 }
 
 // reserveFetchSpace returns errStoreFull if the result of fetch would exceed its MaxFillPercent.
 func (g *Group) reserveFetchSpace(task *eventloop.Task, fetch *wire.GroupFetch) error {
 	m, spans, limit := g.manager, g.listFetchSpans(fetch), capacity.Percent(fetch.MaxFillPercent)
-	if len(spans) == 0 && 0 < limit && limit < 100 && m.getUnreservedBytes(capacity.OwnerLimit) < 0 {
+	allocator := m.options.Allocator
+	if len(spans) == 0 && 0 < limit && limit < 100 && allocator.GetFetchableBytes(capacity.OwnerLimit) < 0 {
 		return fmt.Errorf("node %s: %w", m.options.NodeName, errStoreFull)
 	}
 	if len(spans) == 0 || limit == 0 {
@@ -85,14 +70,13 @@ func (g *Group) reserveFetchSpace(task *eventloop.Task, fetch *wire.GroupFetch) 
 	if err != nil {
 		return err
 	}
-	var evictableBytes int64
-	if transferBytes > m.getUnreservedBytes(limit) {
-		evictableBytes = g.replica.MeasureEvictableBytes(task)
+	if transferBytes > allocator.GetFetchableBytes(limit) {
+		g.replica.MeasureReclaimableSpace(task)
 	}
 	growth := fetchGrowth{netBytes: transferBytes, dataBytes: transferBytes, hasData: transferBytes > 0}
 	// A lower limit means that another candidate has less to fetch, and a long measurement would delay that one.
 	mayMeasure := limit > capacity.FollowerLimit || transferBytes <= maxOptionalMeasurementBytes
-	if transferBytes > m.getUnreservedBytes(limit)+evictableBytes && mayMeasure {
+	if transferBytes > allocator.GetFetchableBytes(limit) && mayMeasure {
 		key.transferBytes, key.pinCount = transferBytes, len(g.replica.ListPins())
 		switch measured, err := g.measureGrowth(task, spans, key); {
 		case err == nil:
@@ -103,7 +87,7 @@ func (g *Group) reserveFetchSpace(task *eventloop.Task, fetch *wire.GroupFetch) 
 			return nil // A measurement would transfer as much as the attempt.
 		}
 	}
-	switch missingBytes := growth.netBytes - m.getUnreservedBytes(limit) - evictableBytes; {
+	switch missingBytes := growth.netBytes - allocator.GetFetchableBytes(limit); {
 	case g.getChangeCount() != key.changeCount:
 		return ErrReplicaChanged
 	case missingBytes > 0 && growth.hasData:
@@ -112,7 +96,9 @@ func (g *Group) reserveFetchSpace(task *eventloop.Task, fetch *wire.GroupFetch) 
 	}
 	g.fetch.growth = fetchGrowth{}
 	// The data needs the space that the trims free, so no other fetch may count on that.
-	g.setReservation(fetchReservation{growth.dataBytes, transferBytes})
+	g.fetch.reservation.ReleaseBytes()
+	g.fetch.reservation = allocator.AddReservation(capacity.ClassOwner, uint64(max(min(growth.dataBytes, transferBytes), 0)))
+	g.fetch.remainingBytes = uint64(transferBytes)
 	if g.getCompleteEnd() == 0 {
 		g.replica.RemovePinsInside(store.Range{End: math.MaxInt64})
 	}

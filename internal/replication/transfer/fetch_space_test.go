@@ -3,6 +3,7 @@ package transfer
 import (
 	"testing"
 
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -62,8 +63,8 @@ func TestUnpinnedCandidateAppliesItsTrimsFirstAndReservesTheirSpace(t *testing.T
 	if err != nil || len(extents) == 0 || extents[0].HasData {
 		t.Errorf("extents=%v err=%v, expected the zeroed run", extents, err)
 	}
-	if actual := standby.manager.backfill.fetchReservedBytes; actual < missedMebibytes<<20 {
-		t.Errorf("fetchReservedBytes=%d, expected at least %d", actual, missedMebibytes<<20)
+	if actual := standby.manager.options.Allocator.SumReservedBytes(capacity.ClassOwner); actual < missedMebibytes<<20 {
+		t.Errorf("reservedBytes=%d, expected at least %d", actual, missedMebibytes<<20)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/vfs"
@@ -95,6 +96,11 @@ func startNodePair(t *testing.T, writeCount store.Sequence) (owner, standby *tes
 	return owner, standby
 }
 
+func (n *testNode) getSpaceUsage() capacity.Usage {
+	usage := n.store.GetUsage()
+	return capacity.Usage{UsableBytes: usage.UsableBytes, LiveBytes: usage.LiveBytes, UnappliedBytes: usage.UnappliedBytes}
+}
+
 func startNode(t *testing.T, loop *virtualLoop, name string) *testNode {
 	opened, err := store.OpenStore(store.Options{
 		Filesystem: vfs.NewMemory(), Directory: "/store", CapacityBytes: 64 << 20, SegmentBytes: 1 << 20,
@@ -107,7 +113,8 @@ func startNode(t *testing.T, loop *virtualLoop, name string) *testNode {
 		Epoch: 1, Owner: &wire.Member{Node: "owner"}, Volumes: []*wire.VolumeRecord{{Id: testVolumeID}},
 	}}
 	n.manager = NewManager(Options{
-		Node: n, Scheduler: eventloop.NewScheduler(loop), Store: opened, Logger: slog.New(slog.DiscardHandler),
+		Allocator: capacity.NewAllocator(n.getSpaceUsage),
+		Node:      n, Scheduler: eventloop.NewScheduler(loop), Store: opened, Logger: slog.New(slog.DiscardHandler),
 		StateChanged: &eventloop.Signal{}, NodeName: name, BackfillBytesPerSecond: testRateBytesPerSecond,
 	})
 	n.group, n.source = n.manager.NewGroup(testGroupID, n), n.manager.NewSource(n)
@@ -282,5 +289,6 @@ func (n *testNode) ListPins() (sequences []store.Sequence) {
 
 func (*testNode) FindTailBlock(store.Cursor, store.Sequence) ([]byte, bool) { return nil, false }
 
-func (*testNode) MeasureEvictableBytes(*eventloop.Task) int64 { return 0 }
-func (*testNode) ListSnapshotPins() []store.Sequence          { return nil }
+func (*testNode) MeasureReclaimableSpace(*eventloop.Task) {}
+func (*testNode) GetCopyClass() capacity.Class            { return capacity.ClassStandby }
+func (*testNode) ListSnapshotPins() []store.Sequence      { return nil }

@@ -3,6 +3,7 @@ package transfer
 import (
 	"time"
 
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -97,8 +98,10 @@ type ReplicaWriter interface {
 	GetMaxPieceBytes() int
 	// GetCatchUpFreeBytes returns what the store may gain without pausing a catch-up. It can be negative.
 	GetCatchUpFreeBytes() int64
-	// MeasureEvictableBytes frees the overwritten blocks, and returns the data that the node drops as it fills up.
-	MeasureEvictableBytes(task *eventloop.Task) int64
+	// GetCopyClass returns the priority of the data that the replica lacks.
+	GetCopyClass() capacity.Class
+	// MeasureReclaimableSpace frees the overwritten blocks, and updates the allocator's evictable bytes.
+	MeasureReclaimableSpace(task *eventloop.Task)
 	CanStoreRecord(record *store.Record) bool
 }
 

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -39,6 +40,7 @@ const (
 
 // Options are the dependencies and settings of a Manager.
 type Options struct {
+	Allocator *capacity.Allocator
 	Node      Node
 	Scheduler *eventloop.Scheduler
 	Store     *store.Store

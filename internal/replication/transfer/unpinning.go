@@ -117,18 +117,18 @@ func (g *Group) reserveCatchUpSpace(growthBytes int64) bool {
 		return false
 	}
 	g.backfill.freeableBytes = max(-growthBytes, 0)
-	freeBytes := g.replica.GetCatchUpFreeBytes()
-	for _, waiting := range g.manager.backfill.groups {
-		if growthBytes < 0 {
+	freeBytes := g.getReservableBytes()
+	if growthBytes < 0 {
+		freeBytes += int64(g.manager.options.Allocator.SumReservedBytes(g.replica.GetCopyClass()))
+		for _, waiting := range g.manager.backfill.groups {
 			freeBytes += waiting.backfill.freeableBytes
-		} else {
-			freeBytes -= waiting.backfill.reservedBytes
 		}
 	}
 	if max(growthBytes, 0) > freeBytes {
 		return false
 	}
-	g.backfill.freeableBytes, g.backfill.reservedBytes = 0, max(growthBytes, 0)
+	g.backfill.freeableBytes = 0
+	g.setBackfillReservation(growthBytes)
 	return true
 }
 

@@ -36,7 +36,7 @@ func (g *Group) StartWitnessBackfill(request *wire.WitnessBackfill) {
 // EndWitnessBackfill must precede the removal of any version, since a hole's progress would count it as held.
 func (g *Group) EndWitnessBackfill() {
 	g.witnessBackfill, g.replica.GetMetadata().Holes = witnessBackfill{}, nil
-	g.backfill.reservedBytes = 0
+	g.backfill.reservation.ReleaseBytes()
 }
 
 // IsWitnessShrinking reports whether the witness's backfill will free more than it adds.
@@ -65,18 +65,18 @@ func (g *Group) reserveWitnessSpace(task *eventloop.Task) error {
 	}
 	growthBytes = max(growthBytes, 0)
 	isUseful := !request.mustShrink || resultGrowthBytes < 0
-	var evictableBytes int64
-	if isUseful && growthBytes > g.getUnreservedCatchUpBytes() {
-		evictableBytes = g.replica.MeasureEvictableBytes(task)
+	if isUseful && growthBytes > g.getReservableBytes() {
+		g.replica.MeasureReclaimableSpace(task)
 	}
 	switch {
 	case g.witnessBackfill != request || !g.hasWitnessBackfill():
 		return ErrReplicaChanged
-	case !isUseful || growthBytes > g.getUnreservedCatchUpBytes()+evictableBytes:
+	case !isUseful || growthBytes > g.getReservableBytes():
 		g.EndWitnessBackfill()
 		return errResultTooLarge
 	}
-	g.witnessBackfill.hasSpace, g.backfill.reservedBytes = true, growthBytes
+	g.witnessBackfill.hasSpace = true
+	g.setBackfillReservation(growthBytes)
 	return nil
 }
 
@@ -94,12 +94,4 @@ func (g *Group) estimateMissingBytes(task *eventloop.Task, spans []fetchSpan) (i
 		}
 	})
 	return missingBytes, g.manager.node.CheckStoreError(err)
-}
-
-func (g *Group) getUnreservedCatchUpBytes() int64 {
-	freeBytes := g.replica.GetCatchUpFreeBytes()
-	for _, other := range g.manager.backfill.groups {
-		freeBytes -= other.backfill.reservedBytes
-	}
-	return freeBytes
 }

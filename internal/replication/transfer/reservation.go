@@ -1,0 +1,81 @@
+package transfer
+
+import (
+	"time"
+
+	"github.com/epochvol/epochvol/internal/capacity"
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
+)
+
+// A backfill has at most one reservation in the node's capacity.Allocator. A first copy reserves its
+// source's estimate, which the first reply brings. An unpinned replica and a witness reserve what they
+// have measured. Any other catch-up reserves nothing, since it mostly replaces older versions.
+
+// estimateInterval separates the estimates of a first copy that waits for its reservation.
+const estimateInterval = 10 * time.Second
+
+// ReserveCopySpace reports whether the replica has a reservation for the rest of a first copy, or needs none.
+func (g *Group) ReserveCopySpace() bool {
+	b, holes := &g.backfill, g.getHoles()
+	b.isAwaitingReservation = false
+	if len(holes) == 0 || !b.isListed || g.replica.GetState().IsSealed {
+		b.reservation.ReleaseBytes()
+		return true
+	}
+	class, missingBytes := g.replica.GetCopyClass(), g.getRemainingBytes()
+	b.reservation.SetClass(class)
+	isCovered := holes[0].Start > 0 || missingBytes <= b.reservation.GetRemainingBytes()
+	if isCovered || g.hasWitnessBackfill() || g.manager.store.HasUnpinnedRanges(g.id) {
+		return true
+	}
+	b.reservation.ReleaseBytes()
+	b.reservation, _ = g.manager.options.Allocator.ReserveBytes(class, missingBytes)
+	b.isAwaitingReservation = b.reservation == nil
+	return !b.isAwaitingReservation
+}
+
+// IsAwaitingReservation reports whether a first copy of class was refused its space.
+func (m *Manager) IsAwaitingReservation(class capacity.Class) bool {
+	for _, g := range m.backfill.groups {
+		if g.backfill.isAwaitingReservation && g.replica.GetCopyClass() == class {
+			return true
+		}
+	}
+	return false
+}
+
+func (g *Group) needsNewEstimate() bool {
+	b := &g.backfill
+	return b.isAwaitingReservation && b.nextEstimateTime <= g.manager.getTime() && g.replica.GetState().IsReceivingLog
+}
+
+// renewEstimate lowers the size of a waiting first copy. Each overwrite or trim in the live log
+// removes a block from its hole, while the log takes the space that the copy waits for.
+func (g *Group) renewEstimate(task *eventloop.Task) error {
+	g.backfill.nextEstimateTime = g.manager.getTime() + estimateInterval
+	for _, hole := range g.getHoles() {
+		sequences := store.Range{Start: store.Sequence(hole.Start), End: store.Sequence(hole.End)}
+		holeBytes, err := g.estimateTransferBytes(task, []fetchSpan{{node: g.getRecord().Owner.Node, sequences: sequences}})
+		if err != nil {
+			return err
+		}
+		hole.RemainingBytes = min(hole.RemainingBytes, uint64(holeBytes))
+	}
+	return nil
+}
+
+// getReservableBytes returns the most that the backfill could reserve. It can be negative.
+// A backfill resumes only if BackfillCommitBytes are free, so those are not available.
+func (g *Group) getReservableBytes() int64 {
+	class := g.replica.GetCopyClass()
+	g.backfill.reservation.SetClass(class)
+	ownBytes := int64(g.backfill.reservation.GetRemainingBytes())
+	return g.manager.options.Allocator.GetReservableBytes(class) + ownBytes - BackfillCommitBytes
+}
+
+// setBackfillReservation requires that growthBytes were compared with getReservableBytes.
+func (g *Group) setBackfillReservation(growthBytes int64) {
+	g.backfill.reservation.ReleaseBytes()
+	g.backfill.reservation = g.manager.options.Allocator.AddReservation(g.replica.GetCopyClass(), uint64(max(growthBytes, 0)))
+}
