@@ -49,7 +49,8 @@ func (c *Coordinator) isSteady(g *group, now time.Duration) bool {
 	isMoving := record.TargetRegion != "" || record.ReturnRegion != "" ||
 		record.VacatedNode != "" || record.PreferredOwner != ""
 	hasTask := g.isMoveQueued || g.isInspecting || record.ReferenceCopy != nil || record.IsStandbyUnproven ||
-		g.verifiedStandby != nil || g.verifiedMirror != nil || g.verifiedWitness != nil || len(record.UnprovenRestarts) > 0
+		g.verifiedStandby != nil || g.verifiedMirror != nil || g.verifiedWitness != nil || len(record.UnprovenRestarts) > 0 ||
+		c.lacksSynchronousDefault(record)
 	isPrefixSettled := record.IsRemotePrefixWhole || !c.hasFormatVersion(4)
 	return !isMoving && !hasTask && isPrefixSettled && isStatusSteady(g.status, record) &&
 		g.areFollowersSteady && c.areMembersSteady(record) && c.isInLatestReport(g) && c.areReportsSteady(g, now)

@@ -39,6 +39,8 @@ type placementBatch struct {
 	placementObserver
 	// rotation is the Rotation of each request.
 	rotation uint16
+	// buildingWitnessNodes caches isBuildingWitnessCopy.
+	buildingWitnessNodes map[*node]bool
 }
 
 func (c *Coordinator) newPlacement(now time.Duration) *placementBatch {

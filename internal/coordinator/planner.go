@@ -227,6 +227,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, pass *planP
 	c.planVerifiedStandby(g, &edit)
 	c.planPreferredOwner(&edit, pass.hotGroups[g.record.Id])
 	planSnapshots(&edit, status, g.floor)
+	c.planSynchronousDefault(g, &edit, p)
 	g.blockedReason = joinReasons(describeFlushWait(g.record, status), g.blockedReason)
 	if !edit.isChanged {
 		return nil
