@@ -15,8 +15,10 @@ type logState struct {
 	writer log.Writer
 	// hasSynced means that this process has synced the log up to the cursor.
 	hasSynced bool
-	payload   []byte
-	runs      []log.BlockRun
+	// hasFrameCopySlots means that allocateFrameCopies has found space.
+	hasFrameCopySlots bool
+	payload           []byte
+	runs              []log.BlockRun
 	// cachedEntries is the committed records that keep their data in memory, oldest first.
 	cachedEntries []*entry
 	cachedBytes   uint64

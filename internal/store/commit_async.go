@@ -1,6 +1,11 @@
 package store
 
-import "github.com/epochvol/epochvol/internal/store/log"
+import (
+	"cmp"
+	"sync/atomic"
+
+	"github.com/epochvol/epochvol/internal/store/log"
+)
 
 // maxStartedCommitBytes bounds what StartCommit copies on the caller's thread.
 const maxStartedCommitBytes = 512 << 10
@@ -44,11 +49,33 @@ func (s *Store) startWrite(mutations []mutation, done func(error)) {
 	}
 	extents := []log.Extent{{Segment: writer.Segment, EndOffset: writer.Offset}}
 	finish := func(err error) { done(s.finishCommit(mutations, sizeBytes, extents, err)) }
-	writer.Segment.StartDurableWrite(frame, writer.Offset-uint64(len(frame)), func(err error) {
+	offset := writer.Offset - uint64(len(frame))
+	if s.canCopyFrame(frame) {
+		finishFrame, finishCopy := joinCompletions(finish)
+		writer.Segment.StartDurableWrite(frame, offset, finishFrame)
+		s.startFrameCopy(frame, finishCopy)
+		return
+	}
+	writer.Segment.StartDurableWrite(frame, offset, func(err error) {
 		if err != nil {
 			finish(err)
 			return
 		}
 		s.startLogMark(finish)
 	})
+}
+
+// joinCompletions returns two callbacks. The later of their calls passes any error of either to done.
+func joinCompletions(done func(error)) (first, second func(error)) {
+	var state struct {
+		errs           [2]error
+		completedCount atomic.Int32
+	}
+	recordResult := func(index int, err error) {
+		state.errs[index] = err
+		if state.completedCount.Add(1) == 2 {
+			done(cmp.Or(state.errs[:]...))
+		}
+	}
+	return func(err error) { recordResult(0, err) }, func(err error) { recordResult(1, err) }
 }

@@ -41,7 +41,7 @@ func (f deferringFilesystem) completeWrites() {
 }
 
 func openDeferringStore(t *testing.T) (*Store, deferringFilesystem) {
-	filesystem := deferringFilesystem{vfs.NewMemory(), make(chan func(error), 1)}
+	filesystem := deferringFilesystem{vfs.NewMemory(), make(chan func(error), 2)}
 	options := makeTestOptions(filesystem)
 	options.SegmentBytes = 512 << 10
 	s := openStore(t, options)
@@ -77,7 +77,7 @@ func TestStartedCommitsSurvivePowerLossAcrossSegments(t *testing.T) {
 		case completeWrite := <-filesystem.writes:
 			completeWrite(nil)
 			if Position(s.durablePosition.Load()) == s.GetPosition() {
-				t.Fatal("the commit is durable before its write and its log mark have completed")
+				t.Fatal("the commit is durable before its write and its log mark or frame copy have completed")
 			}
 			(<-filesystem.writes)(nil)
 			position = <-positions

@@ -64,7 +64,7 @@ func (s *Store) updateLimits() error {
 	maxSegmentCount := max(fileCount-s.countMinOverdraftSegments(fileCount), 1)
 	if maxSegmentCount < limits.segmentCount {
 		options := s.options
-		options.CapacityBytes = uint64(maxSegmentCount)*options.SegmentBytes + superblockFileBytes + logMarkBytes
+		options.CapacityBytes = uint64(maxSegmentCount)*options.SegmentBytes + getSuperblockFileSize(options.SegmentBytes)
 		limits = computeSpaceLimits(options)
 	}
 	fileLimit := min(max(s.pool.GetFileLimit(), limits.segmentCount), maxSegmentCount)

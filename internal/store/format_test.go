@@ -22,7 +22,7 @@ var fixtureScrubProgress = ScrubProgress{StartUnixNanoseconds: 1e18, ReadBytes: 
 func getFixturePath(version int) string { return fmt.Sprintf("testdata/format-%d.zip", version) }
 
 // writeFixture saves a killed store with receipts, snapshots, zeroed blocks, reused slots, buffered
-// updates, an archive, metadata, a scrub's progress and a log to replay.
+// updates, an archive, metadata, a scrub's progress, a log to replay and a frame copy.
 func writeFixture(t *testing.T) {
 	directory, random := t.TempDir(), rand.New(rand.NewPCG(1, 1))
 	s := openStore(t, Options{Filesystem: vfs.NewOS(), Directory: directory, CapacityBytes: fixtureCapacityBytes})
@@ -60,7 +60,13 @@ func writeFixture(t *testing.T) {
 	}
 	appendRecord(s, 1, KindWrite, 5, 3)
 	commitStore(t, s)
+	for range 2 {
+		appendRecord(s, 1, KindWrite, 9, 1)
+		requireNoError(t, <-startCommit(t, s))
+	}
 	requireNoError(t, os.WriteFile(filepath.Join(directory, "description"), []byte(describeStore(t, s)), 0o600))
+	zeros := vfs.AllocateBuffer(2 * BlockSizeBytes) // Only its frame copy keeps the last commit.
+	requireNoError(t, s.log.writer.Segment.WriteRange(zeros, s.log.writer.Offset-uint64(len(zeros)), len(zeros)))
 	file, err := os.OpenFile(getFixturePath(formatVersion), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	requireNoError(t, err)
 	writer := zip.NewWriter(file)
@@ -76,6 +82,8 @@ func TestFixtureOfThePresentFormatOpensWhole(t *testing.T) {
 }
 
 func TestFixtureOfFormat2OpensWhole(t *testing.T) { checkFixture(t, 2) }
+
+func TestFixtureOfFormat3OpensWhole(t *testing.T) { checkFixture(t, 3) }
 
 func checkFixture(t *testing.T, version int) {
 	filesystem, expected := loadFixtureStore(t, version)

@@ -11,8 +11,9 @@ import (
 )
 
 // The log alone cannot tell its end from damage, or from a missing file. The log mark records, outside
-// the log, how far that was durable. It is written after each commit's sync, and before the commit
-// returns. It alternates between two blocks after the superblock's slots:
+// the log, how far that was durable. It is written after the sync of each commit without a frame
+// copy (frame_copy.go), and before the commit returns. It alternates between two blocks after the
+// superblock's slots:
 //
 //	checksum(4) nonce commitNumber segmentCount {segmentNumber commitNumber}...
 //
@@ -39,6 +40,8 @@ type logMarkState struct {
 	logMark
 	writeCount int64
 	block      []byte
+	// hasNewSegments means that only one of the two blocks lists the newest segment.
+	hasNewSegments bool
 }
 
 func (m *logMark) encodeBlock(block []byte) {
@@ -99,6 +102,7 @@ func (m *logMarkState) advanceMark(commitNumber uint64, newSegments []markedSegm
 	}
 	m.commitNumber, m.segments = commitNumber, append(m.segments, newSegments...)
 	m.segments = m.segments[max(len(m.segments)-maxMarkedSegmentCount, 0):]
+	m.hasNewSegments = len(newSegments) > 0
 	m.writeCount++
 	m.encodeBlock(m.block)
 	return m.block, superblockFileBytes + m.writeCount%2*BlockSizeBytes

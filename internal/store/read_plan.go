@@ -50,7 +50,7 @@ type blockRead struct {
 	// checkpointCount is that of the store during the lookup.
 	checkpointCount uint64
 	// The outcome of the read.
-	isUnreadable, wasPlaceholder bool
+	isUnreadable bool
 }
 
 // isStale reports whether the location may have been given to another block since the lookup.
@@ -84,9 +84,7 @@ func (s *Store) readVerifiedBlocks(plan *readPlan) (corruptions []*CorruptionErr
 	invalid, err := rereadInvalidBlocks(plan)
 	for _, read := range invalid {
 		corruptions = append(corruptions, &CorruptionError{read.Group, read.Volume, read.Block, read.Sequence, read.Checksum})
-		data := getBlockData(plan.buffer, read.bufferIndex)
-		read.wasPlaceholder = IsPlaceholder(data, read.Checksum)
-		fillPlaceholder(data, read.Checksum)
+		fillPlaceholder(getBlockData(plan.buffer, read.bufferIndex), read.Checksum)
 	}
 	return corruptions, err
 }

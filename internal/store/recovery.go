@@ -49,6 +49,9 @@ func (s *Store) recoverState() error {
 			return err
 		}
 	}
+	if err := s.restoreLogBlocks(recovered.commits); err != nil {
+		return err
+	}
 	if err := s.pool.CollectSpareFiles(); err != nil {
 		return err
 	}
@@ -210,8 +213,8 @@ func (l *recoveredLog) takeBatch(index int) (commitBatch, error) {
 }
 
 // readLog writes nothing. A commit is written only after its predecessor is durable. So an invalid
-// commit is corrupt if the log mark covers it or a frame of a later commit exists, and is otherwise
-// a torn write, which only the last commit can be.
+// commit is corrupt if the log mark covers it or a frame of a later commit exists, in the log or as
+// a copy. Otherwise it is a torn write, which only the last commit can be.
 func (s *Store) readLog() (*recoveredLog, error) {
 	markedCommitNumber, err := s.readLogMark()
 	if err != nil {
@@ -221,6 +224,10 @@ func (s *Store) readLog() (*recoveredLog, error) {
 	if err != nil {
 		return nil, err
 	}
+	if reader.CopiedHeader, err = s.readNewestFrameCopy(); err != nil {
+		return nil, err
+	}
+	markedCommitNumber = max(markedCommitNumber, reader.CopiedHeader.GetCommitNumber())
 	l := &recoveredLog{}
 	if r := s.applied.replicas[0]; r != nil {
 		l.metadata = r.metadata
@@ -237,7 +244,7 @@ func (s *Store) readLog() (*recoveredLog, error) {
 	lastIndex := len(l.commits) - 1
 	isLastFrame := lastIndex >= 0 && l.commits[lastIndex].end.FrameNumber == reader.FrameNumber && !hasLaterFrame
 	if isLastFrame && markedCommitNumber < reader.CommitNumber {
-		if isComplete, err := s.verifyCommitData(lastMutations); err != nil {
+		if isComplete, err := s.verifyCommitData(&l.commits[lastIndex], lastMutations); err != nil {
 			return nil, err
 		} else if !isComplete {
 			l.commits = l.commits[:lastIndex]
@@ -261,8 +268,9 @@ func (s *Store) claimLogSegments(commits []recoveredCommit) (err error) {
 	return nil
 }
 
-// verifyCommitData reports whether all blocks of a commit were written.
-func (s *Store) verifyCommitData(mutations []mutation) (isComplete bool, err error) {
+// verifyCommitData reports whether each block of commit is in the log or in its frame copy.
+// It adds the latter to commit.restoredBlocks.
+func (s *Store) verifyCommitData(commit *recoveredCommit, mutations []mutation) (isComplete bool, err error) {
 	var reads []blockRead
 	segments := map[uint32]*segment.Segment{}
 	for index := range mutations {
@@ -276,21 +284,40 @@ func (s *Store) verifyCommitData(mutations []mutation) (isComplete bool, err err
 			}
 		}
 	}
-	corruptions, err := s.readVerifiedBlocks(&readPlan{reads: reads, buffer: vfs.AllocateBuffer(len(reads) * BlockSizeBytes)})
-	if err == nil && slices.ContainsFunc(reads, func(read blockRead) bool { return read.isUnreadable }) {
-		// A torn write is readable, so this commit cannot be dropped as one.
-		err = fmt.Errorf("verify the blocks of the last commit: %w", ErrUnreadable)
+	plan := &readPlan{reads: reads, buffer: vfs.AllocateBuffer(len(reads) * BlockSizeBytes)}
+	if err := s.executePlan(plan); err != nil {
+		return false, err
 	}
-	// A placeholder was written as such, and is no sign of a torn write.
-	return len(corruptions) == len(slices.DeleteFunc(reads, func(read blockRead) bool { return !read.wasPlaceholder })), err
+	invalid, err := rereadInvalidBlocks(plan)
+	if err != nil {
+		return false, err
+	}
+	isComplete = true
+	for _, read := range invalid {
+		if !read.isUnreadable && IsPlaceholder(getBlockData(plan.buffer, read.bufferIndex), read.Checksum) {
+			continue // It was written as such, and is no sign of a torn write.
+		}
+		switch copied, err := s.findCopiedBlock(commit.end.CommitNumber-1, read); {
+		case err != nil:
+			return false, err
+		case copied != nil:
+			commit.restoredBlocks = append(commit.restoredBlocks, restoredBlock{read.Location, copied})
+		case read.isUnreadable: // A torn write is readable, so this commit cannot be dropped as one.
+			return false, fmt.Errorf("verify the blocks of the last commit: %w", ErrUnreadable)
+		default:
+			isComplete = false
+		}
+	}
+	return isComplete, nil
 }
 
 // recoveredCommit is a commit whose frame headers are all valid.
 type recoveredCommit struct {
 	commitBatch
 	// fileEnds has the end of the commit's frames in each file.
-	fileEnds      []segment.Location
-	mutationCount int
+	fileEnds       []segment.Location
+	mutationCount  int
+	restoredBlocks []restoredBlock
 }
 
 // recoverCommit reads and decodes the next commit.
@@ -301,5 +328,9 @@ func recoverCommit(reader *log.Reader) (recoveredCommit, error) {
 	}
 	batch := commitBatch{payloadBytes: uint64(len(commit.Payload)), end: commit.End}
 	batch.mutations, err = decodeMutations(commit.Payload, commit.Locations)
-	return recoveredCommit{batch, commit.FileEnds, len(batch.mutations)}, err
+	recovered := recoveredCommit{commitBatch: batch, fileEnds: commit.FileEnds, mutationCount: len(batch.mutations)}
+	if commit.MissingHeader != 0 {
+		recovered.restoredBlocks = []restoredBlock{{commit.MissingHeader, reader.CopiedHeader.Block}}
+	}
+	return recovered, err
 }

@@ -63,7 +63,7 @@ func computeSpaceLimits(options Options) spaceLimits {
 	capacityBytes, segmentBytes := options.CapacityBytes, options.SegmentBytes
 	limits := spaceLimits{
 		capacityBytes:     capacityBytes,
-		segmentCount:      int64((capacityBytes - superblockFileBytes - logMarkBytes) / segmentBytes),
+		segmentCount:      int64((capacityBytes - getSuperblockFileSize(segmentBytes)) / segmentBytes),
 		frameAreaBytes:    log.ComputeFrameAreaBytes(segmentBytes),
 		indexReserveBytes: min(capacityBytes/64, 256<<20),
 		minGainBytes:      segmentBytes/16 + 2*BlockSizeBytes,
@@ -220,7 +220,7 @@ func (s *Store) GetUsage() Usage {
 		UsableBytes:      s.getLimits().usableBytes,
 		LiveBytes:        s.space.liveBytes.Load(),
 		UnappliedBytes:   uint64(max(s.space.unappliedBytes.Load(), 0)),
-		DiskBytes:        uint64(s.pool.GetFileCount())*s.options.SegmentBytes + superblockFileBytes + logMarkBytes,
+		DiskBytes:        uint64(s.pool.GetFileCount())*s.options.SegmentBytes + getSuperblockFileSize(s.options.SegmentBytes),
 		IndexBytes:       s.space.indexBytes.Load(),
 		IndexMemoryBytes: s.index.GetMemoryBytes() + s.space.bitmapBytes.Load(),
 		WrittenBytes:     s.counters.writtenBytes.Load() + s.pool.GetWrittenBytes(),

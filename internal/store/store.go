@@ -107,6 +107,9 @@ func OpenStore(options Options) (*Store, error) {
 	}
 	if err == nil {
 		if err = s.recoverState(); err == nil {
+			err = s.allocateFrameCopies()
+		}
+		if err == nil {
 			err = s.updateLimits()
 		}
 		if err != nil {

@@ -27,7 +27,8 @@ const (
 	// by rewriting its superblock.
 	// Version 3 adds the record kinds above KindMarker, and the log mark (log_mark.go). All data of
 	// version 2 is valid in it.
-	formatVersion       = 3
+	// Version 4 adds the frame copies (frame_copy.go). All data of version 3 is valid in it.
+	formatVersion       = 4
 	minFormatVersion    = 1
 	superblockFileName  = "superblock"
 	superblockMagic     = "epochvol"

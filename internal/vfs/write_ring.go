@@ -15,7 +15,7 @@ import (
 	"github.com/epochvol/epochvol/internal/socketio"
 )
 
-// ringEntryCount bounds the writes in flight. A store has at most one.
+// ringEntryCount bounds the writes in flight. A store has at most two.
 const ringEntryCount = 8
 
 // From linux/io_uring.h.
@@ -148,20 +148,36 @@ func (r *writeRing) releaseSlot(slotIndex int) durableWrite {
 }
 
 func (r *writeRing) runStep() {
-	for range len(r.queuedIndexes) {
-		r.submitWrite(<-r.queuedIndexes)
+	if queuedCount := len(r.queuedIndexes); queuedCount > 0 {
+		r.submitWrites(uint32(queuedCount))
 	}
 	r.reapCompletions()
 }
 
-// submitWrite wakes a kernel thread, which often preempts this one. It therefore runs neither in
-// the step of the write's caller nor under the mutex (journal/commit-submission.md).
-func (r *writeRing) submitWrite(slotIndex int) {
+// submitWrites wakes a kernel thread, which often preempts this one. It therefore runs neither in
+// the step of the writes' caller nor under the mutex (journal/commit-submission.md).
+func (r *writeRing) submitWrites(writeCount uint32) {
+	tail := r.submissionTail.Load()
+	for index := range writeCount {
+		r.submissions[(tail+index)%ringEntryCount] = r.encodeSubmission(<-r.queuedIndexes)
+	}
+	r.submissionTail.Store(tail + writeCount)
+	result, _, errno := unix.RawSyscall6(unix.SYS_IO_URING_ENTER, uintptr(r.descriptor), uintptr(writeCount), 0, 0, 0, 0)
+	submittedCount := uint32(result)
+	if errno != 0 {
+		submittedCount = 0
+	}
+	r.submissionTail.Store(tail + submittedCount) // The kernel reads it only within io_uring_enter.
+	for index := submittedCount; index < writeCount; index++ {
+		go r.releaseSlot(int(r.submissions[(tail+index)%ringEntryCount].slotIndex)).performBlocking()
+	}
+}
+
+func (r *writeRing) encodeSubmission(slotIndex int) ringSubmission {
 	r.mutex.Lock()
 	write := r.slots[slotIndex]
 	r.mutex.Unlock()
-	tail := r.submissionTail.Load()
-	r.submissions[tail%ringEntryCount] = ringSubmission{
+	return ringSubmission{
 		operation: ringOperationWrite,
 		// Without this flag the write starts on the calling thread, where ext4 can wait for its journal.
 		flags:      ringFlagAsync,
@@ -171,12 +187,6 @@ func (r *writeRing) submitWrite(slotIndex int) {
 		address:    uint64(uintptr(unsafe.Pointer(unsafe.SliceData(write.buffer)))),
 		length:     uint32(len(write.buffer)),
 		slotIndex:  uint64(slotIndex),
-	}
-	r.submissionTail.Store(tail + 1)
-	submittedCount, _, _ := unix.RawSyscall6(unix.SYS_IO_URING_ENTER, uintptr(r.descriptor), 1, 0, 0, 0, 0)
-	if submittedCount != 1 {
-		r.submissionTail.Store(tail) // The kernel reads it only within io_uring_enter.
-		go r.releaseSlot(slotIndex).performBlocking()
 	}
 }
 

@@ -749,6 +749,46 @@
     - file: internal/store/commit_async.go
       old: "sizeBytes, extents, err))"
       new: "sizeBytes, extents, nil))"
+- name: frame-copy-not-awaited
+  rule: A copied commit waits for both of its writes
+  package: ./internal/store
+  test: TestCopiedCommitNeedsBothWrites
+  edits:
+    - file: internal/store/commit_async.go
+      old: "state.completedCount.Add(1) == 2"
+      new: "state.completedCount.Add(1) == 1"
+- name: frame-copy-in-one-slot
+  rule: A frame copy does not overwrite its predecessor
+  package: ./internal/store
+  test: TestNoPowerLossHidesADamagedBlock
+  edits:
+    - file: internal/store/frame_copy.go
+      old: "commitNumber % frameCopySlotCount *"
+      new: "commitNumber % 1 *"
+- name: frame-copy-proves-nothing
+  rule: A frame copy proves that the earlier commits were durable
+  package: ./internal/store
+  test: TestFrameCopyRevealsTheLossOfEarlierCommits
+  edits:
+    - file: internal/store/recovery.go
+      old: "max(markedCommitNumber, reader.CopiedHeader.GetCommitNumber())"
+      new: "max(markedCommitNumber, 0)"
+- name: frame-copy-not-restored
+  rule: Recovery writes the blocks that it takes from a frame copy to the log
+  package: ./internal/store
+  test: TestLastCommitSurvivesWithOneCopyOfEachBlock
+  edits:
+    - file: internal/store/recovery.go
+      old: "s.restoreLogBlocks(recovered.commits)"
+      new: "s.restoreLogBlocks(nil)"
+- name: segment-in-one-mark
+  rule: Both blocks of the log mark list a new segment
+  package: ./internal/store
+  test: TestSmallCommitTakesOneRoundOfWrites
+  edits:
+    - file: internal/store/frame_copy.go
+      old: " && !s.mark.hasNewSegments"
+      new: ""
 - name: started-commit-to-missing-files
   rule: A commit from the loop counts only if the store's files are still in the data directory
   package: ./internal/node

@@ -103,3 +103,19 @@ func readStoredBlocks(d *codec.Decoder, blocks []StoredBlock, address segment.Lo
 	}
 	return blocks, nil
 }
+
+// ShortHeader is a frame header of one block that is stored outside the log.
+type ShortHeader struct {
+	Frame
+	// Block is nil in the zero value, which matches no frame.
+	Block []byte
+}
+
+// DecodeShortHeader reports whether block is a whole header with nonce. The result refers to block.
+func DecodeShortHeader(block []byte, nonce uint64) (_ ShortHeader, isValid bool) {
+	decoded, err := decodeFrame(block)
+	return ShortHeader{decoded, block}, err == nil && decoded.nonce == nonce
+}
+
+// GetCommitNumber returns the number of the frame's commit. All lower ones were durable.
+func (f *Frame) GetCommitNumber() uint64 { return f.commitNumber }

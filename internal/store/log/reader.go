@@ -11,6 +11,9 @@ import (
 // Reader follows the frames after the checkpoint.
 type Reader struct {
 	FrameReader
+	// CopiedHeader replaces the header with its numbers, if the log lacks that.
+	CopiedHeader ShortHeader
+
 	nonce uint64
 	// laterFiles are those that the checkpoint does not use, and that the log has not reached.
 	laterFiles []*segment.File
@@ -28,6 +31,8 @@ type Commit struct {
 	Locations []segment.Location
 	// FileEnds has the end of the commit's frames in each file.
 	FileEnds []segment.Location
+	// MissingHeader is the location of the header that Reader.CopiedHeader has replaced, or 0.
+	MissingHeader segment.Location
 	// End is the cursor after the commit, without its segment.
 	End Cursor
 }
@@ -64,6 +69,18 @@ func (r *Reader) isAtFileEnd() bool {
 	return r.currentFile == nil || r.offset+minFrameBytes > r.FrameAreaBytes
 }
 
+func (r *Reader) isNextFrame(f *Frame) bool {
+	return f.frameNumber == r.FrameNumber && f.commitNumber == r.CommitNumber
+}
+
+func (r *Reader) readNextHeader() (Frame, error) {
+	header, err := r.ReadConfirmedFrame(r.currentFile, r.offset, r.nonce)
+	if err == nil && !r.isNextFrame(&header) {
+		return Frame{}, ErrInvalidFrame
+	}
+	return header, err
+}
+
 // ReadCommit returns errInvalidFrame at the end of the log.
 func (r *Reader) ReadCommit() (commit Commit, err error) {
 	for endsCommit := false; !endsCommit; {
@@ -78,12 +95,11 @@ func (r *Reader) ReadCommit() (commit Commit, err error) {
 			r.currentFile, r.offset = r.laterFiles[index], 0
 			r.laterFiles = slices.Delete(r.laterFiles, index, index+1)
 		}
-		header, err := r.ReadConfirmedFrame(r.currentFile, r.offset, r.nonce)
-		if err != nil {
+		header, err := r.readNextHeader()
+		if errors.Is(err, ErrInvalidFrame) && r.CopiedHeader.Block != nil && r.isNextFrame(&r.CopiedHeader.Frame) {
+			header, commit.MissingHeader = r.CopiedHeader.Frame, segment.MakeLocation(r.currentFile.Number, r.offset)
+		} else if err != nil {
 			return commit, err
-		}
-		if header.frameNumber != r.FrameNumber || header.commitNumber != r.CommitNumber {
-			return commit, ErrInvalidFrame
 		}
 		commit.Payload, endsCommit = append(commit.Payload, header.payload...), header.endsCommit
 		r.offset += header.getHeaderBytes()
