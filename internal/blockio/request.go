@@ -107,8 +107,10 @@ type Request struct {
 	IsFUA   bool
 	// OmitsAllocation means that the server needs only the Bitmaps of a CommandBlockStatus.
 	OmitsAllocation bool
-	Offset          uint64
-	Length          uint32
+	// NeedsOneExtent means that the server uses only the first extent of each result.
+	NeedsOneExtent bool
+	Offset         uint64
+	Length         uint32
 	// Data is the payload of a write, which the server allocates, or the result of a read,
 	// which the export sets.
 	Data []byte

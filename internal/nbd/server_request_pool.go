@@ -43,6 +43,7 @@ func (c *connection) newServerRequest(header requestHeader, usage budgetUsage) *
 	}
 	if header.command == CommandBlockStatus {
 		c.features.contexts.prepareRequest(&r.Request)
+		r.NeedsOneExtent = header.flags&flagRequestOne != 0
 	}
 	return r
 }

@@ -23,23 +23,48 @@ func (h *Handle) ListBases() (bases []blockio.Base) {
 }
 
 // readBlockStatus sets the extents of request, which covers blockCount blocks. It runs outside the loop.
-func (h *Handle) readBlockStatus(request *blockio.Request, blockCount uint64, at store.Sequence) error {
+func (h *Handle) readBlockStatus(request *blockio.Request, blockCount uint64, at store.Sequence) (err error) {
 	g, block := h.group, request.Offset/store.BlockSizeBytes
 	for index := range request.Bitmaps {
 		bitmap := &request.Bitmaps[index]
 		span := store.Range{Start: store.Sequence(bitmap.Base.Sequence), End: at}
-		changed, end, err := g.engine.store.GetChanges(g.id, h.volume, block, blockCount, span)
+		bitmap.Extents, err = queryExtents(request, blockCount, func(blockCount uint64) ([]blockio.Extent, error) {
+			changed, end, err := g.engine.store.GetChanges(g.id, h.volume, block, blockCount, span)
+			return convertChanges(changed, request.Offset, end*store.BlockSizeBytes, bitmap.Base.SizeBytes), err
+		})
 		if err != nil {
 			return err
 		}
-		bitmap.Extents = convertChanges(changed, request.Offset, end*store.BlockSizeBytes, bitmap.Base.SizeBytes)
 	}
 	if request.OmitsAllocation {
 		return nil
 	}
-	runs, err := g.engine.store.GetAllocation(g.id, h.volume, block, blockCount, at)
-	request.Extents = convertAllocation(runs, request.Offset%store.BlockSizeBytes, uint64(request.Length))
+	request.Extents, err = queryExtents(request, blockCount, func(blockCount uint64) ([]blockio.Extent, error) {
+		runs, err := g.engine.store.GetAllocation(g.id, h.volume, block, blockCount, at)
+		return convertAllocation(runs, request.Offset%store.BlockSizeBytes, uint64(request.Length)), err
+	})
 	return err
+}
+
+// The search for the end of one extent starts with firstWindowBlockCount blocks, and multiplies
+// them by windowGrowthFactor.
+const firstWindowBlockCount, windowGrowthFactor = 16, 8
+
+// queryExtents calls query, which describes the first blocks of request. If request needs one extent,
+// the cost follows that extent's length instead of blockCount. QEMU asks anew for every extent.
+func queryExtents(
+	request *blockio.Request, blockCount uint64, query func(blockCount uint64) ([]blockio.Extent, error),
+) ([]blockio.Extent, error) {
+	if !request.NeedsOneExtent {
+		return query(blockCount)
+	}
+	for windowCount := uint64(firstWindowBlockCount); windowCount < blockCount; windowCount *= windowGrowthFactor {
+		windowBytes := windowCount*store.BlockSizeBytes - request.Offset%store.BlockSizeBytes
+		if extents, err := query(windowCount); err != nil || extents[0].LengthBytes < windowBytes {
+			return extents, err
+		}
+	}
+	return query(blockCount)
 }
 
 // convertChanges returns the extents of the bytes [offset, endOffset). All bytes from baseSizeBytes

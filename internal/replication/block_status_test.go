@@ -40,3 +40,27 @@ func TestBytesBeyondTheBaseAreDirty(t *testing.T) {
 		}
 	}
 }
+
+func TestCostOfOneExtentFollowsItsLength(t *testing.T) {
+	const skippedBytes, blockCount = 512, 1 << 19
+	for _, runBlockCount := range []uint64{1, firstWindowBlockCount - 1, firstWindowBlockCount, 5000, blockCount} {
+		request := &blockio.Request{NeedsOneExtent: true, Offset: skippedBytes}
+		request.Length = blockCount*store.BlockSizeBytes - skippedBytes
+		queriedCount := uint64(0)
+		extents, err := queryExtents(request, blockCount, func(count uint64) ([]blockio.Extent, error) {
+			queriedCount += count
+			runs := []store.AllocationRun{{BlockCount: min(count, runBlockCount), HasData: true}}
+			if count > runBlockCount {
+				runs = append(runs, store.AllocationRun{BlockCount: count - runBlockCount})
+			}
+			return convertAllocation(runs, skippedBytes, uint64(request.Length)), nil
+		})
+		expected := blockio.Extent{LengthBytes: runBlockCount*store.BlockSizeBytes - skippedBytes}
+		if err != nil || extents[0] != expected {
+			t.Errorf("runBlockCount=%d: extents=%v err=%v, expected %v first", runBlockCount, extents, err, expected)
+		}
+		if maxCount := firstWindowBlockCount + 10*runBlockCount; queriedCount > maxCount {
+			t.Errorf("runBlockCount=%d: queriedCount=%d, expected at most %d", runBlockCount, queriedCount, maxCount)
+		}
+	}
+}
