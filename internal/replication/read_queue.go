@@ -62,6 +62,9 @@ func (e *Engine) finishQueuedRead(costBytes int) {
 
 func (e *Engine) startQueuedReads() {
 	q := &e.reads
+	if q.waiting.GetItemCount() == 0 {
+		return
+	}
 	// A write to missing files never finishes.
 	if e.health.filesError == nil && e.getDiskWriteAge(e.getTime()) > readPauseTimeout {
 		return

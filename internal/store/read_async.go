@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// MaxStartedBlockCount bounds the work that StartRead does on its caller's thread.
+	// MaxStartedBlockCount bounds the work that StartRead does in one step of the reactor.
 	MaxStartedBlockCount = 64
 	// maxStartedLookupCount permits one lookup for each level of a tree that is not in memory.
 	maxStartedLookupCount = 8
@@ -34,8 +34,8 @@ type startedRead struct {
 
 	reads    []blockRead
 	requests []vfs.Request
-	// onBlocksRead is verifyBlocks, bound once for all uses of the object.
-	onBlocksRead func()
+	// onStart and onBlocksRead are beginLookup and verifyBlocks, bound once for all uses of the object.
+	onStart, onBlocksRead func()
 }
 
 var startedReads = pool.Pool[startedRead, *startedRead]{MaxIdleCount: 512}
@@ -48,12 +48,14 @@ func (r *startedRead) ResetObject() {
 		window:       blockWindow{sources: pool.ResetSlice(r.window.sources, 2*MaxStartedBlockCount)},
 		reads:        pool.ResetSlice(r.reads, 2*MaxStartedBlockCount),
 		requests:     pool.ResetSlice(r.requests, 2*MaxStartedBlockCount),
+		onStart:      r.onStart,
 		onBlocksRead: r.onBlocksRead,
 	}
 }
 
-// StartRead is ReadBuffer for an event loop: it never blocks. It calls done once, on any goroutine or
-// before it returns. The result is nil if the read is large, needs a descriptor or an unapplied
+// StartRead is ReadBuffer for an event loop: it never blocks, and leaves even the lookup to the
+// filesystem's threads. It calls done once, on any goroutine or before it returns.
+// The result is nil if the read is large, needs a descriptor or an unapplied
 // mutation, or meets any error; ReadBuffer then gives the result.
 func (s *Store) StartRead(group GroupID, volume VolumeID, block, blockCount uint64, at Sequence, done func(*pool.Buffer)) {
 	blocks, err := checkBlockRange(block, blockCount)
@@ -63,12 +65,17 @@ func (s *Store) StartRead(group GroupID, volume VolumeID, block, blockCount uint
 	}
 	r := startedReads.AllocateObject()
 	if r.onBlocksRead == nil {
-		r.onBlocksRead = r.verifyBlocks
+		r.onStart, r.onBlocksRead = r.beginLookup, r.verifyBlocks
 	}
 	r.store, r.group, r.at, r.done = s, group, at, done
 	r.window.volume, r.window.blocks = volume, blocks
+	s.options.Filesystem.PostReadCallback(r.onStart)
+}
+
+func (r *startedRead) beginLookup() {
+	blockCount := r.window.blocks.End - r.window.blocks.Start
 	r.buffer = pool.AllocateBuffer(int(blockCount) * BlockSizeBytes) // Nothing overwrites a hole.
-	r.reader = s.index.NewReader()
+	r.reader = r.store.index.NewReader()
 	r.continueRead()
 }
 

@@ -2,15 +2,18 @@ package vfs
 
 import (
 	"fmt"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// From linux/aio_abi.h. read_queue.go and read_batch.go are the two users of this interface.
+// From linux/aio_abi.h. read_worker.go and read_batch.go are the two users of this interface.
 const (
 	aioCommandRead = 0
 	aioFlagEventFD = 1
+	// aioRingMagic is from fs/aio.c.
+	aioRingMagic = 0xa10a10a1
 )
 
 // controlBlock is struct iocb on a little-endian machine, and completionEvent is struct io_event.
@@ -31,8 +34,25 @@ type completionEvent struct {
 	result, _ int64
 }
 
-func createContext(eventCount uintptr, context *uintptr) error {
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, eventCount, uintptr(unsafe.Pointer(context)), 0); errno != 0 {
+// aioContext is an aio_context_t, which is the address of its ring of completions. The zero value is none.
+type aioContext struct{ ring *aioRingHeader }
+
+// aioRingHeader is the start of struct aio_ring, which the kernel maps into the process.
+type aioRingHeader struct {
+	_, _       uint32
+	head, tail atomic.Uint32
+	magic      uint32
+}
+
+func (c aioContext) getID() uintptr { return uintptr(unsafe.Pointer(c.ring)) }
+
+// mayHaveCompletions saves the call of io_getevents for an empty ring, as libaio does.
+func (c aioContext) mayHaveCompletions() bool {
+	return c.ring.magic != aioRingMagic || c.ring.head.Load() != c.ring.tail.Load()
+}
+
+func (c *aioContext) createContext(eventCount uintptr) error {
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, eventCount, uintptr(unsafe.Pointer(&c.ring)), 0); errno != 0 {
 		return fmt.Errorf("io_setup (see the sysctl fs.aio-max-nr): %w", errno)
 	}
 	return nil

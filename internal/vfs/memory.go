@@ -140,6 +140,9 @@ func (m *Memory) StartReads(requests []Request, done func()) {
 	done()
 }
 
+// PostReadCallback implements Filesystem before it returns.
+func (*Memory) PostReadCallback(callback func()) { callback() }
+
 // ReadBatch implements Filesystem sequentially.
 func (*Memory) ReadBatch(requests []Request) {
 	for index := range requests {

@@ -17,8 +17,8 @@ const (
 // batchRunner performs a batch of reads or writes with Linux AIO on its caller's thread. Unlike readQueue it
 // costs the reactor nothing, and one wakeup for many requests.
 type batchRunner struct {
-	// context is 0 until the first use, and if the kernel refuses one.
-	context  uintptr
+	// context has no ring until the first use, and if the kernel refuses one.
+	context  aioContext
 	command  uint16
 	blocks   [batchDepth]controlBlock
 	pointers [batchDepth]*controlBlock
@@ -48,7 +48,7 @@ func (o *OS) ReadBatch(requests []Request) {
 func runBatch(requests []Request, command uint16) bool {
 	r := <-getBatchRunners()
 	defer func() { getBatchRunners() <- r }()
-	if r.context == 0 && createContext(batchDepth, &r.context) != nil {
+	if r.context.ring == nil && r.context.createContext(batchDepth) != nil {
 		return false
 	}
 	r.command = command
@@ -86,7 +86,7 @@ func (r *batchRunner) submitRequests(requests []Request, startIndex, endIndex in
 		}
 	}
 	for len(pointers) > 0 {
-		count, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, r.context, uintptr(len(pointers)), uintptr(unsafe.Pointer(&pointers[0])))
+		count, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, r.context.getID(), uintptr(len(pointers)), uintptr(unsafe.Pointer(&pointers[0])))
 		if errno == 0 {
 			inFlightCount, pointers = inFlightCount+int(count), pointers[count:]
 			continue
@@ -104,7 +104,7 @@ func (r *batchRunner) reapCompletions(requests []Request, minCount int) int {
 	if minCount == 0 {
 		return 0
 	}
-	count, _, errno := unix.Syscall6(unix.SYS_IO_GETEVENTS, r.context, uintptr(minCount), batchDepth, uintptr(unsafe.Pointer(&r.events[0])), 0, 0)
+	count, _, errno := unix.Syscall6(unix.SYS_IO_GETEVENTS, r.context.getID(), uintptr(minCount), batchDepth, uintptr(unsafe.Pointer(&r.events[0])), 0, 0)
 	if errno != 0 { // EINTR, and then no event was taken.
 		return 0
 	}

@@ -4,38 +4,36 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/epochvol/epochvol/internal/pool"
-	"github.com/epochvol/epochvol/internal/reactor"
-	"github.com/epochvol/epochvol/internal/socketio"
 )
 
 const (
 	// maxInFlightCount reads are in the kernel at once, and the others wait in order.
 	maxInFlightCount = 128
-	// These bound the time of one io_submit, which pins or copies the pages of its reads.
-	maxSubmitCount = 32
+	// A step of a worker takes maxStepCount callbacks, reads and completions. With maxSubmitBytes, that
+	// bounds the time of one io_submit, which pins or copies the pages of its reads.
+	maxStepCount   = 32
 	maxSubmitBytes = 1 << 20
+	// readWorkerCount handlers share the queue, so that the reads of one volume can use several cores.
+	readWorkerCount = 4
 )
 
-// readQueue performs the requests of StartReads with Linux AIO, on the reactor, so that a read costs no thread.
+// readQueue performs the requests of StartReads with Linux AIO, on the reactor, so that a read costs
+// no thread. The first worker does everything until more than one step's work waits.
 type readQueue struct {
-	context uintptr
-	handler *socketio.Handler
+	context aioContext
 	eventFD int
+	workers [readWorkerCount]readWorker
 
-	mutex   sync.Mutex
-	waiting []queuedRead
-
-	// The remaining fields belong to the handler. slots keeps the buffers of the reads in flight alive.
+	mutex     sync.Mutex
+	callbacks []func()
+	waiting   []queuedRead
+	// slots keeps the buffers of the reads in flight alive.
 	slots       [maxInFlightCount]queuedRead
 	freeIndexes []uint64
-	blocks      [maxSubmitCount]controlBlock
-	pointers    [maxSubmitCount]*controlBlock
-	events      [maxInFlightCount]completionEvent
 }
 
 type queuedRead struct {
@@ -62,7 +60,7 @@ var getReadQueue = sync.OnceValues(func() (q *readQueue, err error) {
 		}
 	}()
 	q = &readQueue{}
-	if err := createContext(maxInFlightCount, &q.context); err != nil {
+	if err := q.context.createContext(maxInFlightCount); err != nil {
 		return nil, err
 	}
 	if q.eventFD, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
@@ -71,14 +69,22 @@ var getReadQueue = sync.OnceValues(func() (q *readQueue, err error) {
 	for index := range uint64(maxInFlightCount) {
 		q.freeIndexes = append(q.freeIndexes, index)
 	}
-	q.handler, err = reactor.WatchDescriptor(q.eventFD, func() {
-		q.reapCompletions()
-		if q.submitReads() {
-			q.reapCompletions()
-		}
-	})
-	return q, err
+	return q, q.startWorkers()
 })
+
+// PostReadCallback implements Filesystem.
+func (*OS) PostReadCallback(callback func()) {
+	q, err := getReadQueue()
+	if err != nil {
+		callback()
+		return
+	}
+	q.mutex.Lock()
+	q.callbacks = append(q.callbacks, callback)
+	precedingCount := len(q.callbacks) - 1
+	q.mutex.Unlock()
+	q.wakeWorker(precedingCount)
+}
 
 // StartReads implements Filesystem.
 func (*OS) StartReads(requests []Request, done func()) {
@@ -99,12 +105,35 @@ func (*OS) StartReads(requests []Request, done func()) {
 		}
 		q.mutex.Lock()
 		q.waiting = append(q.waiting, read)
+		precedingCount := len(q.waiting) - 1
 		q.mutex.Unlock()
-	}
-	if queueErr == nil {
-		q.handler.SendWakeup()
+		q.wakeWorker(precedingCount)
 	}
 	batch.completeRead()
+}
+
+// wakeWorker follows the addition of an item behind precedingCount others. It wakes one more worker
+// for each step's work. A worker continues for as long as it can take any item.
+func (q *readQueue) wakeWorker(precedingCount int) {
+	if index := precedingCount / maxStepCount; precedingCount%maxStepCount == 0 && index < readWorkerCount {
+		q.workers[index].handler.SendWakeup()
+	}
+}
+
+// releaseSlot requires the mutex.
+func (q *readQueue) releaseSlot(index uint64) queuedRead {
+	read := q.slots[index]
+	q.slots[index], q.freeIndexes = queuedRead{}, append(q.freeIndexes, index)
+	return read
+}
+
+// dropPrefix removes count items. An emptied queue keeps its array, so that the next item does not allocate.
+func dropPrefix[T any](queue []T, count int) []T {
+	clear(queue[:count])
+	if count == len(queue) {
+		return queue[:0]
+	}
+	return queue[count:]
 }
 
 func (b *readBatch) completeRead() {
@@ -126,68 +155,4 @@ func (r queuedRead) repeatBlocking() {
 		r.request.Err = r.file.ReadRange(r.request.Buffer, r.request.Offset)
 		r.finishRead()
 	}()
-}
-
-func (q *readQueue) releaseSlot(index uint64) queuedRead {
-	read := q.slots[index]
-	q.slots[index], q.freeIndexes = queuedRead{}, append(q.freeIndexes, index)
-	return read
-}
-
-func (q *readQueue) reapCompletions() {
-	if len(q.freeIndexes) == maxInFlightCount {
-		return
-	}
-	var noWait unix.Timespec
-	count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, q.context, 0, maxInFlightCount, uintptr(unsafe.Pointer(&q.events[0])), uintptr(unsafe.Pointer(&noWait)), 0)
-	if errno != 0 { // EINTR, and then no event was taken.
-		q.handler.SendWakeup()
-		return
-	}
-	for _, event := range q.events[:count] {
-		if read := q.releaseSlot(event.data); event.result == int64(len(read.request.Buffer)) {
-			countRead(len(read.request.Buffer))
-			read.finishRead()
-		} else {
-			read.repeatBlocking()
-		}
-	}
-}
-
-// submitReads reports whether a read has completed within io_submit.
-func (q *readQueue) submitReads() (hasCompletions bool) {
-	q.mutex.Lock()
-	count, byteCount, emptied := 0, 0, q.waiting[:0]
-	for len(q.waiting) > 0 && len(q.freeIndexes) > 0 && count < maxSubmitCount && byteCount < maxSubmitBytes {
-		read, index := q.waiting[0], q.freeIndexes[len(q.freeIndexes)-1]
-		q.waiting[0], q.waiting = queuedRead{}, q.waiting[1:]
-		byteCount += len(read.request.Buffer)
-		q.slots[index], q.freeIndexes = read, q.freeIndexes[:len(q.freeIndexes)-1]
-		block := makeReadBlock(index, read.file, read.request)
-		if read.file.isInMemory {
-			hasCompletions = true
-		} else {
-			block.flagsOfRead, block.flags, block.eventFD = unix.RWF_NOWAIT, aioFlagEventFD, uint32(q.eventFD)
-		}
-		q.blocks[count] = block
-		q.pointers[count] = &q.blocks[count]
-		count++
-	}
-	if len(q.waiting) == 0 {
-		q.waiting = emptied // Keeps the capacity, so that the next read does not allocate.
-	} else if len(q.freeIndexes) > 0 {
-		q.handler.SendWakeup()
-	}
-	q.mutex.Unlock()
-	for pointers := q.pointers[:count]; len(pointers) > 0; {
-		// RWF_NOWAIT does not cover a full queue of the disk, and a raw call would then stop garbage collection and with it the process.
-		submittedCount, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, uintptr(len(pointers)), uintptr(unsafe.Pointer(&pointers[0])))
-		if errno != 0 { // The error is that of the first read.
-			q.releaseSlot(pointers[0].data).repeatBlocking()
-			submittedCount = 1
-			q.handler.SendWakeup()
-		}
-		pointers = pointers[submittedCount:]
-	}
-	return hasCompletions
 }

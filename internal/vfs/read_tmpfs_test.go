@@ -16,7 +16,7 @@ func countCreatedGoroutines() uint64 {
 }
 
 func TestTmpfsReadsNeedNoGoroutines(t *testing.T) {
-	const pageCount = maxInFlightCount + maxSubmitCount + 1
+	const pageCount = maxInFlightCount + maxStepCount + 1
 	descriptor, err := unix.MemfdCreate("segment", unix.MFD_CLOEXEC) // Such a file is on tmpfs.
 	requireNoError(t, err)
 	defer unix.Close(descriptor)

@@ -40,6 +40,9 @@ type Filesystem interface {
 	// StartReads performs the requests, possibly in parallel, sets the Err of each and then calls done, on
 	// any goroutine or before it returns. Neither it nor done may block.
 	StartReads(requests []Request, done func())
+	// PostReadCallback runs callback, which prepares reads and must not block, where StartReads
+	// calls done. It lets an event loop leave that work to other threads.
+	PostReadCallback(callback func())
 	// ReadBatch is AwaitReads on the caller's thread, for work that should not load the event loop.
 	ReadBatch(requests []Request)
 	// WriteBatch is ReadBatch for writes, which must not overlap.
