@@ -35,13 +35,35 @@ Each step, in MB/s, from single runs with one volume of random data and no rate 
 
 Wrong guess: that the destination's serial commits were the limit within a region. Eight times larger commits gained nothing, because the source walked its index, read and checked each chunk on one thread. The next cursor is known after the walk, so the next chunk now starts then. A repeated read can end elsewhere. The reader detects that from `chunk_start`, and resumes at its own cursor.
 
-The result is 47 to 66% of the disk's random reads, against a target of 80%. All nodes shared four cores of a busy machine, and the remaining limit was not profiled.
+The result was 47 to 66% of the disk's random reads, against a target of 80%. All nodes shared four cores of a busy machine, and one disk.
+
+That disk read 504 MB/s at random, but only 374 MB/s beside 419 MB/s of sequential writes. A mirror's 329 to 416 MB/s were therefore at the limit of a shared disk. With the new copy in memory, in three rounds:
+
+| The disk's random reads, just before | Mirror | Standby at 80 ms |
+|---|---|---|
+| 731 MB/s | 388 (53%) | 370 (51%) |
+| 482 MB/s | 396 (82%) | 367 (76%) |
+| 509 MB/s | 404 (79%) | 502 (99%) |
+
+The disk varied too much to call the target met. The source uses one core, and half of that submits reads to the kernel. Twelve overlapped reads instead of four gave 357 to 392 MB/s against 329 to 416, and were not kept.
 
 On a quiet machine, `scripts/measure-rebuild` with 16 volumes at 80 ms gave 287 to 301 MB/s, against 243 to 264 MB/s for 91abe14. That release's default limit is 268 MB/s, so this comparison mostly shows the limit's removal.
 
 ## Share of clients
 
-A node with clients reads one chunk of 512 KiB at a time for each backfill, and adds 512 KiB to a commit. In one run at 1,000 commits/s, a mirror's rebuild ran at 186 MB/s. It raised the commit median from 2.0 to 4.0 ms, and p99 from 7.9 to 12.2 ms.
+A node with clients reads one chunk at a time for each backfill, and adds 512 KiB to a commit. The target is a commit p99 of at most twice its earlier value. Each row has three runs at 1,000 commits/s, with the new copy in memory. The first four rows alternated.
+
+| Chunk with clients | Copy | MB/s | Factor of the commit median | Factor of p99 |
+|---|---|---|---|---|
+| 512 KiB | Mirror | 181 to 218 | 2.3 to 3.3 | 2.5 to 3.4 |
+| 512 KiB | Standby | 179 to 215 | 2.7 to 3.3 | 3.4 to 7.7 |
+| 128 KiB | Mirror | 131 to 147 | 1.5 to 1.7 | 0.9 to 2.2 |
+| 128 KiB | Standby | 68 to 127 | 0.7 to 1.2 | 0.5 to 1.1 |
+| 128 KiB, and requests of at most twice the last reply (chosen) | Standby | 131 to 142 | 1.2 to 1.5 | 0.1 to 2.2 |
+
+The reader had counted 2 MiB of its window for each small reply, so only 32 were in flight. A factor below 1 means that other load on the machine disturbed the run before the rebuild, so the p99 figures need a quiet machine.
+
+Wrong guess: that a standby with clients was limited to 40 MB/s. The script had raised the round trip from 1 to 80 ms on a running cluster. The owner took that for a queue, and paced the backfill. It now starts with the final round trip.
 
 ## The nodes that rebuild a lost one
 

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -73,6 +74,9 @@ type chunkReader struct {
 	// canChain means that node has shown that its release continues a chain.
 	canChain bool
 	callDone eventloop.Signal
+	// maxRequestBytes is 0 or twice the last reply. A source can send less than a request permits,
+	// and the rest would occupy the window.
+	maxRequestBytes int
 }
 
 // readChunk is a scanRequester. It returns no result once the hole is no longer the one to scan.
@@ -139,7 +143,7 @@ func (r *chunkReader) popCall() *chunkCall {
 func (r *chunkReader) requestChunks(cursor store.Cursor) time.Duration {
 	m, window, limit := r.group.manager, &r.source.window, r.group.getRateLimit()
 	for {
-		maxBytes := limit.limitRequestBytes(window.getChunkBytes())
+		maxBytes := limit.limitRequestBytes(min(window.getChunkBytes(), cmp.Or(r.maxRequestBytes, maxChunkBytes)))
 		fitsWindow := window.usedBytes+maxBytes <= window.getSizeBytes() &&
 			m.backfill.bufferedBytes+maxBytes <= maxBufferedBytes
 		if len(r.calls) > 0 && (!r.canChain || !fitsWindow) {
@@ -182,7 +186,7 @@ func (r *chunkReader) takeChunk(cursor store.Cursor) (*Result, error) {
 		return nil, call.err
 	}
 	start := call.result.ChunkStart
-	r.canChain = start != nil
+	r.canChain, r.maxRequestBytes = start != nil, max(2*call.result.DataBytes, minSourceBytes)
 	if isChained && (start == nil || start.Volume != uint32(cursor.Volume) || start.Block != cursor.Block) {
 		return nil, fmt.Errorf("a chunk of node %s starts at {%v}, expected %+v", r.node, start, cursor)
 	}

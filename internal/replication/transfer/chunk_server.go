@@ -15,6 +15,8 @@ const (
 	// A backfill's chunks are read one after another. On a node without clients they overlap, while
 	// it reads fewer than maxOverlappedReadCount.
 	maxOverlappedReadCount = 4
+	// sharedChunkBytes bounds a chunk on a node with clients, whose commits wait behind its reads.
+	sharedChunkBytes = 128 << 10
 	// secondCopyPriorityTime is how long a chunk for a group's second copy in the node's region
 	// keeps the first copies of other regions at one chunk in each yieldInterval.
 	secondCopyPriorityTime = 200 * time.Millisecond
@@ -69,7 +71,7 @@ func (g *Group) serveChunk(task *eventloop.Task, scan servedScan, result *Result
 	if g.yieldToSecondCopies(task, scan.reader, scan.span) {
 		scan.maxBytes = min(scan.maxBytes, minSourceBytes)
 	} else if m.node.HasClients() {
-		scan.maxBytes = min(scan.maxBytes, BackfillCommitBytes)
+		scan.maxBytes = min(scan.maxBytes, sharedChunkBytes)
 	}
 	scan.onPlanned = func(next store.Cursor) {
 		m.options.Scheduler.PostCallback(func() {
