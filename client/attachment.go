@@ -47,6 +47,8 @@ type AttachOptions struct {
 	IsRestore bool
 	// Host replaces the kernel's host name.
 	Host string
+	// Region is the one in which this host runs, or empty. Commands warn before they move the volume out of it.
+	Region string
 	// ServiceName, unless it is empty, identifies the service of this host that will resume the
 	// attachment if its process ends. Until the host reboots, a process with another ServiceName needs
 	// IsTakeover.

@@ -41,7 +41,7 @@ func createAttachment(options AttachOptions) (*epochvolv1.Attachment, error) {
 	return &epochvolv1.Attachment{
 		Id: GenerateID(), Host: host, ProcessId: uint32(os.Getpid()), IsShared: options.IsShared,
 		MachineId: hashIdentifier(string(machineID)), BootId: hashIdentifier(string(bootID)),
-		NamespaceId: hashIdentifier(namespace), ServiceId: serviceID,
+		NamespaceId: hashIdentifier(namespace), ServiceId: serviceID, Region: options.Region,
 	}, nil
 }
 

@@ -6,6 +6,7 @@ Databases in Kubernetes need claims. These choices were reasoned, not measured.
 |---|---|
 | The node attaches, in NodePublishVolume | ControllerPublishVolume: an attachment belongs to its process. Staging: a replacement pod would inherit a failed mount |
 | Format only what was read as zeros, with a marker during `mkfs` | Trusting `blkid`: a read error looks like a blank device |
-| `max_iops` marks an incomplete restore | A block in the volume is not written atomically with its creation, and a pod can overwrite it. A field in the quorum would be cleaner, and needs a format change |
+| `restore_source` in the volume's record marks an incomplete restore, and the cluster refuses every other client | A block in the volume is not written atomically with its creation, and a pod can overwrite it. A sentinel in `max_iops` was tried: a static PersistentVolume could mount the partial copy, and `volume update` could erase the mark |
+| The driver deletes a partial volume once its snapshot is gone, on the condition that it is still partial | Waiting for Kubernetes, which has no object for that volume. Refusing the snapshot's deletion: an abandoned restore would block it forever |
 
 Wrong guesses: snapshots could be declared without restores (csi-sanity failed 2 of 57 cases), and the test's guests could have two emulated processors (one of two kernels panicked).

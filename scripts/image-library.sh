@@ -4,7 +4,7 @@ umask 022
 # Usage: unpack_packages ROOT_DIRECTORY PACKAGE...
 unpack_packages() {
   local root_directory="$1" package
-  mkdir -p "$root_directory"/{packages/partial,etc,tmp,usr/{bin,sbin,lib,lib64}}
+  mkdir -p "$root_directory"/{packages/partial,etc,run,tmp,usr/{bin,sbin,lib,lib64}}
   chmod 755 "$root_directory"
   chmod 1777 "$root_directory/tmp"
   ln -s usr/{bin,sbin,lib,lib64} "$root_directory"

@@ -114,6 +114,17 @@ func ListAttachments(ctx context.Context, directory string) ([]Status, error) {
 	return callHost[[]Status](ctx, directory, listPath, struct{}{})
 }
 
+// FindAttachment returns the zero Status if the host of directory has no attachment of that name.
+func FindAttachment(ctx context.Context, directory, name string) (Status, error) {
+	statuses, err := ListAttachments(ctx, directory)
+	for _, status := range statuses {
+		if status.Name == name {
+			return status, nil
+		}
+	}
+	return Status{}, err
+}
+
 // RemoveAttachment makes the host of directory release a volume, and returns its last status.
 func RemoveAttachment(ctx context.Context, directory string, request RemoveRequest) (Status, error) {
 	return callHost[Status](ctx, directory, removePath, request)

@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"os/signal"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -17,6 +20,8 @@ import (
 	"github.com/epochvol/epochvol/internal/node"
 	"github.com/epochvol/epochvol/internal/reactor"
 )
+
+const regionVariable = "EPOCHVOL_REGION"
 
 // attachLossReport is the last line of `attach --json` after a change of generation.
 type attachLossReport struct {
@@ -38,7 +43,7 @@ func newAttachCommand(app *application) *cobra.Command {
 		Example: "  epochvol attach db-1 --listen 127.0.0.1:10809\n  epochvol attach db-1 --listen /run/epochvol/db-1.sock",
 	}
 	address, options, isJSON := addListenFlag(command), addAttachFlags(command), addJSONFlag(command)
-	command.RunE = app.createProxyRunner(func(ctx context.Context, opener *attach.Opener, names []string) error {
+	command.RunE = app.createProxyRunner(command, func(ctx context.Context, opener *attach.Opener, names []string) error {
 		proxy, err := opener.OpenProxy(ctx, attach.Target{Name: names[0], Address: *address}, *options)
 		if err != nil {
 			return err
@@ -66,10 +71,12 @@ func addListenFlag(command *cobra.Command) *string {
 	return address
 }
 
-// createProxyRunner is createAdminRunner for a command that serves I/O.
+// createProxyRunner is createAdminRunner for a command that serves I/O. It adds --region to command.
 func (a *application) createProxyRunner(
-	runCommand func(ctx context.Context, opener *attach.Opener, arguments []string) error,
+	command *cobra.Command, runCommand func(ctx context.Context, opener *attach.Opener, arguments []string) error,
 ) func(*cobra.Command, []string) error {
+	region := command.Flags().String("region", os.Getenv(regionVariable),
+		"`name` of this host's region, for a warning before a move; $"+regionVariable+" sets the default")
 	return func(command *cobra.Command, arguments []string) error {
 		// A script may close the output once it has the URI. A later log line must not end the process.
 		signal.Ignore(syscall.SIGPIPE)
@@ -87,6 +94,10 @@ func (a *application) createProxyRunner(
 		if err != nil {
 			return err
 		}
+		if *region != "" && !slices.Contains(cluster.Regions, *region) {
+			return fmt.Errorf("invalid --region %q: expected one of %s", *region, strings.Join(cluster.Regions, ", "))
+		}
+		opener.Region = *region
 		go attach.ReleaseIdleMemory(command.Context())
 		return runCommand(command.Context(), opener, arguments)
 	}

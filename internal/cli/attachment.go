@@ -31,18 +31,19 @@ func newAttachmentCommand(app *application) *cobra.Command {
 }
 
 func newAttachmentServeCommand(app *application, directory *string) *cobra.Command {
-	return &cobra.Command{
+	command := &cobra.Command{
 		Use: "serve", Short: "Run the process that serves this host's attachments",
 		Long: "Serves the attachments of the previous run and those that are added, until it is interrupted.\n" +
 			"The volumes stay attached to this host while the process is stopped.",
 		Args:    requireArguments(0),
 		PreRunE: func(*cobra.Command, []string) error { return device.RestartAsIOFlusher() },
-		RunE: app.createProxyRunner(func(ctx context.Context, opener *attach.Opener, _ []string) error {
-			return attach.RunHost(ctx, opener, *directory, func() {
-				app.printLine("Serving the attachments of %s", *directory)
-			})
-		}),
 	}
+	command.RunE = app.createProxyRunner(command, func(ctx context.Context, opener *attach.Opener, _ []string) error {
+		return attach.RunHost(ctx, opener, *directory, func() {
+			app.printLine("Serving the attachments of %s", *directory)
+		})
+	})
+	return command
 }
 
 func newAttachmentAddCommand(app *application, directory *string) *cobra.Command {
@@ -53,12 +54,20 @@ func newAttachmentAddCommand(app *application, directory *string) *cobra.Command
 			"  epochvol attachment add db-2 --listen /run/epochvol/db-2.sock",
 	}
 	isDevice := command.Flags().Bool("device", false, "serve a block device of the kernel, /dev/nbdN")
+	keyPath := command.Flags().String("key-file", "",
+		"open the device with LUKS and the key in `file`, or - for standard input; a blank volume is encrypted first")
 	address, options, isJSON := addListenFlag(command), addAttachFlags(command), addJSONFlag(command)
-	command.RunE = func(command *cobra.Command, names []string) error {
-		status, err := attach.AddAttachment(command.Context(), *directory, attach.AddRequest{
+	command.RunE = func(command *cobra.Command, names []string) (err error) {
+		request := attach.AddRequest{
 			Target:   attach.Target{Name: names[0], Address: *address, IsDevice: *isDevice},
 			IsShared: options.IsShared, IsTakeover: options.IsTakeover, Host: options.Host,
-		})
+		}
+		var status attach.Status
+		if command.Flags().Changed("key-file") {
+			status, err = app.addEncryptedDevice(command.Context(), *directory, request, *keyPath)
+		} else {
+			status, err = attach.AddAttachment(command.Context(), *directory, request)
+		}
 		if err != nil {
 			return err
 		}
@@ -115,7 +124,7 @@ func newAttachmentRemoveCommand(app *application, directory *string) *cobra.Comm
 	isForced := command.Flags().Bool("force", false, "disconnect the clients that use it or wait for it")
 	command.RunE = func(command *cobra.Command, names []string) error {
 		request := attach.RemoveRequest{Name: names[0], IsForced: *isForced}
-		status, err := attach.RemoveAttachment(command.Context(), *directory, request)
+		status, err := removeAttachment(command.Context(), *directory, request)
 		if err != nil {
 			return err
 		}

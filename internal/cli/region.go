@@ -57,7 +57,7 @@ func newRegionFailbackCommand(app *application) *cobra.Command {
 			"Without --no-wait, the command allows " + activationTimeout.String() + " for that, as after a restart of the region.",
 		Args: requireNames("region", 1, 1), ValidArgsFunction: app.completeRegionNames,
 	}
-	wait := addWaitFlags(command)
+	wait, isPreconfirmed := addWaitFlags(command), addYesFlag(command)
 	var tenant string
 	command.Flags().Var(nameFlag{"tenant", &tenant}, "tenant", "return only this tenant's volumes")
 	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
@@ -70,7 +70,7 @@ func newRegionFailbackCommand(app *application) *cobra.Command {
 		if tenant != "" {
 			request = &epochvolv1.MoveVolumesRequest{TenantFailback: &epochvolv1.TenantFailback{Region: arguments[0], Tenant: tenant}}
 		}
-		return app.moveRegionVolumes(ctx, admin, wait, request,
+		return app.moveRegionVolumes(ctx, admin, wait, *isPreconfirmed, request,
 			"to "+arguments[0], func(region string) bool { return region == arguments[0] })
 	})
 	return command
@@ -98,20 +98,27 @@ func newRegionEvacuateCommand(app *application) *cobra.Command {
 		Use: "evacuate REGION", Short: "Move every volume that REGION owns to its standby, without loss",
 		Args: requireNames("region", 1, 1), ValidArgsFunction: app.completeRegionNames,
 	}
-	wait := addWaitFlags(command)
+	wait, isPreconfirmed := addWaitFlags(command), addYesFlag(command)
 	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
-		return app.moveRegionVolumes(ctx, admin, wait, &epochvolv1.MoveVolumesRequest{EvacuateRegion: arguments[0]},
+		return app.moveRegionVolumes(ctx, admin, wait, *isPreconfirmed,
+			&epochvolv1.MoveVolumesRequest{EvacuateRegion: arguments[0]},
 			"out of "+arguments[0], func(region string) bool { return region != arguments[0] })
 	})
 	return command
 }
 
-func (a *application) moveRegionVolumes(ctx context.Context, admin *client.Client, wait *waitFlags,
+func (a *application) moveRegionVolumes(ctx context.Context, admin *client.Client, wait *waitFlags, isPreconfirmed bool,
 	request *epochvolv1.MoveVolumesRequest, direction string, isExpectedRegion func(string) bool,
 ) error {
 	listing, err := admin.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{})
 	if err != nil {
 		return fmt.Errorf("list volumes: %w", err)
+	}
+	separations := listSeparations(listing.GetVolumes(), func(volume *epochvolv1.Volume) bool {
+		return isLeavingRegion(volume, request)
+	})
+	if err := a.confirmSeparations(ctx, isPreconfirmed, separations); err != nil {
+		return err
 	}
 	response, err := admin.MoveVolumes(ctx, request)
 	if err != nil {

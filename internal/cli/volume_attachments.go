@@ -24,7 +24,11 @@ func addAttachFlags(command *cobra.Command) *client.AttachOptions {
 func listAttachmentFields(volume *epochvolv1.Volume) (fields [][2]string) {
 	for single := range slices.Chunk(volume.GetAttachments(), 1) {
 		since := single[0].GetAttachTime().AsTime().Format(time.RFC3339)
-		fields = append(fields, [2]string{"Attachment", epochvolv1.DescribeAttachments(single) + " since " + since})
+		description := epochvolv1.DescribeAttachments(single)
+		if region := single[0].GetRegion(); region != "" {
+			description += " in " + region
+		}
+		fields = append(fields, [2]string{"Attachment", description + " since " + since})
 	}
 	return fields
 }

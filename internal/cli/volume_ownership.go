@@ -21,7 +21,7 @@ func newVolumeSwitchoverCommand(app *application) *cobra.Command {
 	}
 	var targetRegion string
 	app.addRegionFlag(command, &targetRegion, "to", "destination region (default: the standby's)")
-	wait := addWaitFlags(command)
+	wait, isPreconfirmed := addWaitFlags(command), addYesFlag(command)
 	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, names []string) error {
 		volume, err := admin.GetVolume(ctx, names[0])
 		if err != nil {
@@ -30,6 +30,9 @@ func newVolumeSwitchoverCommand(app *application) *cobra.Command {
 		// An explicit destination makes a late duplicate of the request harmless: it cannot move the volume back.
 		if targetRegion == "" {
 			targetRegion = volume.GetStandbyRegion()
+		}
+		if err := app.confirmSwitchover(ctx, admin, *isPreconfirmed, volume, targetRegion); err != nil {
+			return err
 		}
 		if _, err := admin.MoveVolumes(ctx, &epochvolv1.MoveVolumesRequest{Names: names, TargetRegion: targetRegion}); err != nil {
 			return fmt.Errorf("switch over volume %s: %w", names[0], err)

@@ -69,6 +69,8 @@ func validateAttachment(attachment *epochvolv1.Attachment) error {
 	case !hostPattern.MatchString(attachment.Host):
 		return createError(connect.CodeInvalidArgument,
 			"invalid host %.80q: it must be 1 to 64 printable ASCII characters without spaces", attachment.Host)
+	case attachment.Region != "":
+		return validateName("region", attachment.Region)
 	}
 	return nil
 }
@@ -267,6 +269,7 @@ func (c *Coordinator) changeAttachments(change *attachmentChange, volume *wire.V
 		Id: added.Id, Host: added.Host, ProcessId: added.ProcessId, IsShared: added.IsShared,
 		AttachUnixNanoseconds: c.getUnixNanoseconds(), IsAddedByTenant: change.tenant != "",
 		MachineId: added.MachineId, BootId: added.BootId, NamespaceId: added.NamespaceId, ServiceId: added.ServiceId,
+		Region: added.Region,
 	})
 	return nil
 }
@@ -284,7 +287,7 @@ func convertAttachments(records []*wire.AttachmentRecord) (attachments []*epochv
 			Id: record.Id, Host: record.Host, ProcessId: record.ProcessId, IsShared: record.IsShared,
 			AttachTime: wire.ConvertTime(record.AttachUnixNanoseconds),
 			MachineId:  record.MachineId, BootId: record.BootId, NamespaceId: record.NamespaceId,
-			ServiceId: record.ServiceId,
+			ServiceId: record.ServiceId, Region: record.Region,
 		})
 	}
 	return attachments

@@ -13,6 +13,7 @@ import (
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/client"
+	"github.com/epochvol/epochvol/internal/blockformat"
 	"github.com/epochvol/epochvol/internal/config"
 )
 
@@ -79,7 +80,7 @@ func (c *Controller) CreateVolume(
 	}
 	return &spec.CreateVolumeResponse{Volume: &spec.Volume{
 		VolumeId: GetHandle(volume).String(), CapacityBytes: int64(volume.SizeBytes),
-		ContentSource: request.VolumeContentSource,
+		ContentSource: request.VolumeContentSource, VolumeContext: selectAttributes(request.Parameters),
 	}}, nil
 }
 
@@ -122,7 +123,11 @@ func (c *Controller) planCreation(
 		return nil, err
 	}
 	creation.Names = []string{convertName(request.GetName(), maxNameBytes)}
-	if creation.SizeBytes, err = selectSize(request.GetCapacityRange(), capabilities...); err != nil {
+	var headerBytes uint64
+	if request.Parameters[encryptionParameter] != "" {
+		headerBytes = blockformat.LUKSHeaderBytes
+	}
+	if creation.SizeBytes, err = selectSize(request.GetCapacityRange(), headerBytes, capabilities...); err != nil {
 		return nil, err
 	}
 	creation.Group, err = c.getGroupName(ctx, request.GetParameters())
@@ -256,7 +261,7 @@ func (c *Controller) ControllerExpandVolume(
 	sizeBytes, err := selectSize(&spec.CapacityRange{
 		RequiredBytes: max(request.CapacityRange.RequiredBytes, int64(volume.SizeBytes)),
 		LimitBytes:    request.CapacityRange.LimitBytes,
-	})
+	}, 0)
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/epochvol/epochvol/internal/blockformat"
 	"github.com/epochvol/epochvol/test/prerequisites"
 )
 
@@ -18,19 +19,25 @@ func TestOnlyBlankDeviceIsFormatted(t *testing.T) {
 		unreadableBytes               int64
 	}{
 		"blank":            {},
-		"interrupted mkfs": {header: "partial", marker: formatMarkerPrefix + "id-1"},
-		"foreign marker":   {marker: formatMarkerPrefix + "id-12", expectedError: "only a blank volume"},
+		"interrupted mkfs": {header: "partial", marker: blockformat.MarkerPrefix + "id-1"},
+		"foreign marker":   {marker: blockformat.MarkerPrefix + "id-12", expectedError: "only a blank volume"},
 		"unknown data":     {header: "rows", expectedError: "only a blank volume"},
 		"read error":       {unreadableBytes: blockBytes, expectedError: "EOF"},
 	} {
 		for filesystemType, otherType := range map[string]string{"ext4": "xfs", "xfs": "ext4"} {
 			t.Run(name+" "+filesystemType, func(t *testing.T) {
-				f := formatter{devicePath: filepath.Join(t.TempDir(), "device"), sizeBytes: sizeBytes, volumeID: "id-1"}
-				if err := errors.Join(os.WriteFile(f.devicePath, []byte(test.header), 0o600),
-					os.Truncate(f.devicePath, sizeBytes-test.unreadableBytes), f.writeMarkerBlock([]byte(test.marker))); err != nil {
+				path := filepath.Join(t.TempDir(), "device")
+				f := blockformat.Formatter{DevicePath: path, SizeBytes: sizeBytes, VolumeID: "id-1"}
+				file, err := os.Create(path)
+				if err != nil {
 					t.Fatal(err)
 				}
-				actualType, err := f.prepareFilesystem(filesystemType)
+				_, headerErr := file.WriteString(test.header)
+				_, markerErr := file.WriteAt([]byte(test.marker), sizeBytes-1<<20)
+				if err := errors.Join(headerErr, markerErr, file.Truncate(sizeBytes-test.unreadableBytes), file.Close()); err != nil {
+					t.Fatal(err)
+				}
+				actualType, err := prepareFilesystem(f, filesystemType)
 				if test.expectedError != "" {
 					if err == nil || !strings.Contains(err.Error(), test.expectedError) {
 						t.Fatalf("the error is %v, expected %q", err, test.expectedError)
@@ -40,7 +47,7 @@ func TestOnlyBlankDeviceIsFormatted(t *testing.T) {
 				if err != nil || actualType != filesystemType {
 					t.Fatalf("the result is %q and %v, expected %s", actualType, err, filesystemType)
 				}
-				if _, err := f.prepareFilesystem(otherType); err == nil {
+				if _, err := prepareFilesystem(f, otherType); err == nil {
 					t.Fatalf("a request for %s has replaced the filesystem", otherType)
 				}
 			})

@@ -1,6 +1,7 @@
 package csi
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,12 +12,15 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
+
+	"github.com/epochvol/epochvol/internal/blockformat"
 )
 
 // mount is a filesystem on a device, or a bind mount of the device's file.
 type mount struct {
-	path       string
-	devicePath string
+	path string
+	// sourcePath is devicePath, or the LUKS mapping above it.
+	sourcePath, devicePath string
 	// filesystemType is empty for a bind mount of the device's file.
 	filesystemType string
 	isReadOnly     bool
@@ -27,12 +31,13 @@ func listMounts(isSelected func(mount) bool) (mounts []mount, _ error) {
 	entries, err := mountinfo.GetMounts(nil)
 	for _, entry := range entries {
 		listed := mount{
-			path: entry.Mountpoint, devicePath: entry.Source, filesystemType: entry.FSType,
+			path: entry.Mountpoint, sourcePath: entry.Source, filesystemType: entry.FSType,
 			isReadOnly: hasReadOnlyOption(entry.Options),
 		}
 		if entry.FSType == "devtmpfs" {
-			listed.devicePath, listed.filesystemType = filepath.Join("/dev", entry.Root), ""
+			listed.sourcePath, listed.filesystemType = filepath.Join("/dev", entry.Root), ""
 		}
+		listed.devicePath = cmp.Or(blockformat.FindBackingDevice(listed.sourcePath), listed.sourcePath)
 		if isSelected(listed) {
 			mounts = append(mounts, listed)
 		}
@@ -83,13 +88,13 @@ func mountFilesystem(filesystemType, devicePath, path string, options []string) 
 		defaultOption = "nouuid" // A failed device of the same volume may still be mounted.
 	}
 	optionList := strings.Join(append([]string{defaultOption}, options...), ",")
-	_, err := runProgram("mount", "--no-mtab", "-t", filesystemType, "-o", optionList, devicePath, path)
+	_, err := blockformat.RunProgram("mount", "--no-mtab", "-t", filesystemType, "-o", optionList, devicePath, path)
 	return err
 }
 
 // setReadOnly affects only the mount at path. Other pods may write to the same filesystem.
 func setReadOnly(path string) error {
-	_, err := runProgram("mount", "--no-mtab", "-o", "remount,bind,ro", path)
+	_, err := blockformat.RunProgram("mount", "--no-mtab", "-o", "remount,bind,ro", path)
 	return err
 }
 

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/epochvol/epochvol/internal/attach"
+	"github.com/epochvol/epochvol/internal/blockformat"
 )
 
 // Node is the CSI node service. It has no NodeStageVolume, because a replacement pod on the same
@@ -66,6 +67,10 @@ func (n *Node) NodePublishVolume(
 		// A read-only mount of a device's file does not prevent writes to the device.
 		return nil, status.Error(codes.InvalidArgument, "a raw block volume cannot be published read-only")
 	}
+	key, err := getEncryptionKey(request)
+	if err != nil {
+		return nil, err
+	}
 	unlockVolume, err := n.locks.lockVolume(ctx, handle.Name)
 	if err != nil {
 		return nil, err
@@ -77,7 +82,7 @@ func (n *Node) NodePublishVolume(
 	}
 	if existing != nil {
 		err = n.checkExistingMount(ctx, handle, request)
-	} else if err = n.mountVolume(ctx, handle, request); err != nil {
+	} else if err = n.mountVolume(ctx, handle, request, key); err != nil {
 		// The kubelet does not unpublish a volume after a failure.
 		if err := n.detachUnusedVolume(context.WithoutCancel(ctx), handle); err != nil {
 			n.logger.Warn("releasing the volume failed", "volume", handle, "error", err)
@@ -110,7 +115,7 @@ func isReadOnlyRequest(request *spec.NodePublishVolumeRequest) bool {
 	return request.Readonly || hasReadOnlyOption(request.VolumeCapability.GetMount().GetMountFlags()...)
 }
 
-func (n *Node) mountVolume(ctx context.Context, handle Handle, request *spec.NodePublishVolumeRequest) error {
+func (n *Node) mountVolume(ctx context.Context, handle Handle, request *spec.NodePublishVolumeRequest, key []byte) error {
 	attachment, err := n.attachVolume(ctx, handle)
 	if err != nil {
 		return err
@@ -124,26 +129,30 @@ func (n *Node) mountVolume(ctx context.Context, handle Handle, request *spec.Nod
 		return status.Errorf(codes.FailedPrecondition,
 			"volume %s admits one pod, and is mounted at %s", handle.Name, others[0].path)
 	}
+	volume := blockformat.Formatter{DevicePath: attachment.Device, SizeBytes: int64(attachment.SizeBytes), VolumeID: handle.ID}
+	plaintext, err := openPlaintext(volume, key, others)
+	if err != nil {
+		return err
+	}
 	filesystem := request.VolumeCapability.GetMount()
 	if filesystem == nil {
-		return mountDeviceFile(attachment.Device, request.TargetPath)
+		return mountDeviceFile(plaintext.DevicePath, request.TargetPath)
 	}
 	var filesystemType string
 	if len(others) > 0 {
 		filesystemType, err = others[0].filesystemType, checkFilesystemType(others[0].filesystemType, filesystem.FsType)
 	} else {
-		volume := formatter{devicePath: attachment.Device, sizeBytes: int64(attachment.SizeBytes), volumeID: handle.ID}
-		filesystemType, err = volume.prepareFilesystem(filesystem.FsType)
+		filesystemType, err = prepareFilesystem(plaintext, filesystem.FsType)
 	}
 	if err != nil {
 		return err
 	}
-	if err := mountFilesystem(filesystemType, attachment.Device, request.TargetPath, filesystem.MountFlags); err != nil {
+	if err := mountFilesystem(filesystemType, plaintext.DevicePath, request.TargetPath, filesystem.MountFlags); err != nil {
 		return err
 	}
 	if len(others) == 0 && !isReadOnlyRequest(request) {
 		// A failover can lose the growth of a filesystem that Kubernetes has recorded as complete.
-		if err := growFilesystem(filesystemType, attachment.Device, request.TargetPath); err != nil {
+		if err := growFilesystem(filesystemType, plaintext.DevicePath, request.TargetPath); err != nil {
 			n.logger.Warn("growing the filesystem failed", "volume", handle, "error", err)
 		}
 	}
@@ -200,6 +209,9 @@ func (n *Node) NodeGetVolumeStats(
 	}
 	if published.filesystemType == "" {
 		usage := &spec.VolumeUsage{Unit: spec.VolumeUsage_BYTES, Total: int64(attachment.SizeBytes)}
+		if published.sourcePath != published.devicePath {
+			usage.Total -= blockformat.LUKSHeaderBytes
+		}
 		return &spec.NodeGetVolumeStatsResponse{Usage: []*spec.VolumeUsage{usage}}, nil
 	}
 	var counts unix.Statfs_t
@@ -233,6 +245,9 @@ func (n *Node) NodeExpandVolume(
 	defer unlockVolume()
 	published, attachment, err := n.getWorkingMount(ctx, handle, request.VolumePath)
 	response := &spec.NodeExpandVolumeResponse{CapacityBytes: int64(attachment.SizeBytes)}
+	if err == nil {
+		err = blockformat.GrowLUKS(attachment.Device)
+	}
 	if err != nil || published.filesystemType == "" {
 		return response, err
 	}
@@ -244,7 +259,7 @@ func (n *Node) NodeExpandVolume(
 	if index < 0 {
 		return nil, status.Errorf(codes.FailedPrecondition, "volume %s is mounted only for reading", handle.Name)
 	}
-	return response, growFilesystem(published.filesystemType, attachment.Device, mounts[index].path)
+	return response, growFilesystem(published.filesystemType, published.sourcePath, mounts[index].path)
 }
 
 // waitForSize waits until `attachment serve` has grown the device.

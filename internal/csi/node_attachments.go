@@ -43,13 +43,7 @@ func retryOperation(ctx context.Context, runAttempt func() error) error {
 
 // getAttachment returns the zero Status if this node has no attachment of that name.
 func (n *Node) getAttachment(ctx context.Context, name string) (attach.Status, error) {
-	attachments, err := attach.ListAttachments(ctx, n.attachmentDirectory)
-	for _, attachment := range attachments {
-		if attachment.Name == name {
-			return attachment, nil
-		}
-	}
-	return attach.Status{}, err
+	return attach.FindAttachment(ctx, n.attachmentDirectory, name)
 }
 
 // checkServing returns an error unless attachment is a working device of the volume of handle.
@@ -93,6 +87,9 @@ func (n *Node) attachVolume(ctx context.Context, handle Handle) (attachment atta
 // earlier device, which has failed, does not count.
 func (n *Node) detachUnusedVolume(ctx context.Context, handle Handle) error {
 	attachment, err := n.getAttachment(ctx, handle.Name)
+	if err == nil {
+		err = closeUnusedMappings(handle.Name, attachment.Device)
+	}
 	isOtherVolume := attachment.VolumeID != "" && attachment.VolumeID != handle.ID
 	if err != nil || !attachment.IsDevice || isOtherVolume {
 		return err

@@ -19,6 +19,23 @@ import (
 // RegionParameter is the parameter of a StorageClass that names the home region.
 const RegionParameter = "region"
 
+// These parameters of a StorageClass become attributes of each PersistentVolume.
+const (
+	// ForcePodDeletionParameter is "false" if only its kubelet may end a pod with the volume.
+	ForcePodDeletionParameter = "forcePodDeletion"
+	encryptionParameter       = "encryption"
+	encryptionLUKS            = "luks"
+)
+
+// selectAttributes returns the parameters that the nodes and the recovery controller need.
+func selectAttributes(parameters map[string]string) map[string]string {
+	attributes := maps.Clone(parameters)
+	maps.DeleteFunc(attributes, func(key, _ string) bool {
+		return key != ForcePodDeletionParameter && key != encryptionParameter
+	})
+	return attributes
+}
+
 // external-provisioner adds these parameters with --extra-create-metadata.
 const (
 	reservedParameterPrefix = "csi.storage.k8s.io/"
@@ -70,10 +87,18 @@ func applyParameter(request *epochvolv1.CreateVolumesRequest, key, value string)
 			return err
 		}
 		request.MaxBandwidthBytes = new(uint64(limit))
+	case ForcePodDeletionParameter:
+		if value != "true" && value != "false" {
+			return errors.New("expected true or false")
+		}
+	case encryptionParameter:
+		if value != encryptionLUKS {
+			return errors.New("expected " + encryptionLUKS)
+		}
 	default:
 		if !strings.HasPrefix(key, reservedParameterPrefix) {
 			return errors.New("unknown key: expected region, standbyRegion, mode, tenant, " +
-				"localCopies, remoteCopies, maxIOPS or maxBandwidth")
+				"localCopies, remoteCopies, maxIOPS, maxBandwidth, encryption or forcePodDeletion")
 		}
 	}
 	return err
@@ -88,7 +113,8 @@ func parseCopyCount(text string) (uint32, error) {
 }
 
 // selectSize returns the smallest whole number of blocks within capacity that suits capabilities.
-func selectSize(capacity *spec.CapacityRange, capabilities ...*spec.VolumeCapability) (uint64, error) {
+// The filesystem does not get the first headerBytes.
+func selectSize(capacity *spec.CapacityRange, headerBytes uint64, capabilities ...*spec.VolumeCapability) (uint64, error) {
 	requiredBytes, limitBytes := capacity.GetRequiredBytes(), capacity.GetLimitBytes()
 	if requiredBytes < 0 || limitBytes < 0 {
 		return 0, status.Errorf(codes.InvalidArgument,
@@ -96,9 +122,9 @@ func selectSize(capacity *spec.CapacityRange, capabilities ...*spec.VolumeCapabi
 	}
 	limitBytes = min(cmp.Or(limitBytes, maxVolumeBytes), maxVolumeBytes)
 	requiredBytes = cmp.Or(requiredBytes, min(defaultVolumeBytes, limitBytes/blockBytes*blockBytes))
-	sizeBytes := max((uint64(requiredBytes)+blockBytes-1)/blockBytes*blockBytes, minVolumeBytes)
+	sizeBytes := max((uint64(requiredBytes)+blockBytes-1)/blockBytes*blockBytes, minVolumeBytes+headerBytes)
 	for _, capability := range capabilities {
-		sizeBytes = max(sizeBytes, filesystems[capability.GetMount().GetFsType()].minBytes)
+		sizeBytes = max(sizeBytes, filesystems[capability.GetMount().GetFsType()].minBytes+headerBytes)
 	}
 	if sizeBytes > uint64(limitBytes) {
 		return 0, status.Errorf(codes.OutOfRange, "the volume needs a size of %s, above the limit of %s",

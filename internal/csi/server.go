@@ -18,6 +18,7 @@ import (
 
 	"github.com/epochvol/epochvol/client"
 	"github.com/epochvol/epochvol/internal/attach"
+	"github.com/epochvol/epochvol/internal/blockformat"
 	"github.com/epochvol/epochvol/internal/buildinfo"
 	"github.com/epochvol/epochvol/internal/device"
 )
@@ -63,7 +64,8 @@ func convertError(err error) error {
 	switch {
 	case errors.Is(err, attach.ErrNotFound):
 		code = codes.NotFound
-	case errors.Is(err, client.ErrHeld), errors.Is(err, attach.ErrInUse), errors.Is(err, device.ErrUnsupported):
+	case errors.Is(err, client.ErrHeld), errors.Is(err, attach.ErrInUse), errors.Is(err, device.ErrUnsupported),
+		errors.Is(err, blockformat.ErrWrongKey), errors.Is(err, blockformat.ErrNotEncrypted):
 		code = codes.FailedPrecondition
 	case errors.Is(err, attach.ErrChangeInProgress):
 		code = codes.Aborted

@@ -24,7 +24,7 @@ spec:
         - name: load-module
           image: localhost/epochvol-csi
           imagePullPolicy: IfNotPresent
-          command: [modprobe, nbd]
+          command: [modprobe, --all, nbd, dm-crypt]
           securityContext: {privileged: true}
           volumeMounts: [{name: modules, mountPath: /lib/modules, readOnly: true}]
       containers:
@@ -48,7 +48,9 @@ spec:
           image: localhost/epochvol-csi
           imagePullPolicy: IfNotPresent
           command: [epochvol-csi, node, --node-name=$(NODE_NAME), --dir=/state/attachments]
-          env: [{name: NODE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}]
+          env:
+            - {name: NODE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+            - {name: DM_DISABLE_UDEV, value: "1"} # cryptsetup cannot wait for the host's udev in a container.
           securityContext: {privileged: true}
           resources: {requests: {cpu: 100m, memory: 64Mi}}
           volumeMounts:

@@ -17,10 +17,10 @@ import (
 	"github.com/epochvol/epochvol/internal/csi"
 )
 
-func requireConnectCode(t *testing.T, operation string, err error, expected connect.Code) {
+func expectFailedPrecondition(t *testing.T, operation string, err error) {
 	t.Helper()
-	if err == nil || connect.CodeOf(err) != expected {
-		t.Fatalf("%s returned %v, expected the code %s", operation, err, expected)
+	if connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		t.Fatalf("%s returned %v, expected failed_precondition", operation, err)
 	}
 }
 
@@ -37,9 +37,9 @@ func TestPartialVolumeIsUnusable(t *testing.T) {
 		t.Fatalf("opening a partial volume returned %v, expected ErrHeld", err)
 	}
 	_, err = admin.AttachDevice(ctx, "partial", client.AttachOptions{IsTakeover: true})
-	requireConnectCode(t, "a takeover", err, connect.CodeFailedPrecondition)
+	expectFailedPrecondition(t, "a takeover", err)
 	_, err = admin.CreateSnapshot(ctx, &epochvolv1.CreateSnapshotRequest{Target: "partial", Name: "first"})
-	requireConnectCode(t, "a snapshot", err, connect.CodeFailedPrecondition)
+	expectFailedPrecondition(t, "a snapshot", err)
 	c.runCommand("snapshot", "create", "shop", "first")
 	if snapshots, err := admin.GetSnapshot(ctx, "shop", "first"); err != nil || len(snapshots) != 1 {
 		t.Fatalf("the group's snapshot is %v, %v, expected only the complete volume", snapshots, err)
@@ -60,7 +60,7 @@ func TestPartialVolumeIsUnusable(t *testing.T) {
 		return err
 	}
 	err = completeRestore(ctx, generation-1, sequence)
-	requireConnectCode(t, "a completion of another generation", err, connect.CodeFailedPrecondition)
+	expectFailedPrecondition(t, "a completion of another generation", err)
 	shortContext, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	if completeRestore(shortContext, generation, sequence+1000) == nil {
@@ -73,10 +73,10 @@ func TestPartialVolumeIsUnusable(t *testing.T) {
 		t.Fatalf("a write of the copy returned %v, expected ErrFenced", err)
 	}
 	_, err = admin.AttachDevice(ctx, "partial", client.AttachOptions{IsRestore: true, IsTakeover: true})
-	requireConnectCode(t, "a second copy", err, connect.CodeFailedPrecondition)
+	expectFailedPrecondition(t, "a second copy", err)
 	_, err = admin.DeleteVolumes(ctx,
 		&epochvolv1.DeleteVolumesRequest{Names: []string{"partial"}, RequiresIncompleteRestore: true})
-	requireConnectCode(t, "the deletion", err, connect.CodeFailedPrecondition)
+	expectFailedPrecondition(t, "the deletion", err)
 	device, err := admin.OpenDevice(ctx, "partial")
 	requireSuccess(t, err)
 	requireSuccess(t, device.Close())

@@ -39,11 +39,17 @@ func TestCSISanity(t *testing.T) {
 		"/usr/bin/csi-sanity": buildGuestProgram(t, "../kubernetes/tools",
 			"github.com/kubernetes-csi/csi-test/v5/cmd/csi-sanity"),
 		"/parameters.yaml": {Content: []byte("region: east"), Mode: 0o644},
+		"/encrypted.yaml":  {Content: []byte("{region: east, encryption: luks}"), Mode: 0o644},
+		"/secrets.yaml":    {Content: []byte("NodePublishVolumeSecret: {key: 6f1d3c0a9b8e47d2a5c4e3f20718b9d6}"), Mode: 0o644},
 	})
 	h.RunScript(`epochvol-csi controller --socket /run/controller.sock 2>/dev/console &
 		epochvol-csi node --node-name a --socket /run/node.sock --registration-socket /run/registry.sock 2>/dev/console &`)
 	h.waitForSuccess("[ -S /run/controller.sock ] && [ -S /run/node.sock ]")
-	for _, flags := range []string{"", "--csi.testvolumeaccesstype block --ginkgo.focus 'Node Service'"} {
+	const nodeFlag = " --ginkgo.focus 'Node Service'"
+	for _, flags := range []string{
+		"", "--csi.testvolumeaccesstype block" + nodeFlag,
+		"--csi.testvolumeparameters /encrypted.yaml --csi.secrets /secrets.yaml" + nodeFlag,
+	} {
 		output := h.RunScript(fmt.Sprintf("csi-sanity --ginkgo.no-color --csi.endpoint /run/node.sock "+
 			"--csi.controllerendpoint /run/controller.sock --csi.testvolumeparameters /parameters.yaml "+
 			"--csi.testvolumesize %d --csi.testvolumeexpandsize %d %s", 32<<20, 64<<20, flags))

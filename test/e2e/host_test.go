@@ -18,14 +18,15 @@ import (
 
 // testHost is the directory and the present process of `epochvol attachment serve`.
 type testHost struct {
-	t         *testing.T
-	cluster   *testCluster
-	directory string
-	process   *exec.Cmd
+	t          *testing.T
+	cluster    *testCluster
+	directory  string
+	process    *exec.Cmd
+	serveFlags []string
 }
 
-func (c *testCluster) startHost() *testHost {
-	h := &testHost{t: c.t, cluster: c, directory: createSocketDirectory(c.t)}
+func (c *testCluster) startHost(serveFlags ...string) *testHost {
+	h := &testHost{t: c.t, cluster: c, directory: createSocketDirectory(c.t), serveFlags: serveFlags}
 	c.t.Cleanup(func() { // A killed host leaves its position files in /dev/shm.
 		if path, err := os.Readlink(filepath.Join(h.directory, "positions")); err == nil {
 			requireSuccess(c.t, os.RemoveAll(path))
@@ -38,6 +39,7 @@ func (c *testCluster) startHost() *testHost {
 func (h *testHost) startProcess() {
 	process := exec.CommandContext(h.t.Context(), h.cluster.getBinaryPath(),
 		"attachment", "serve", "--config", h.cluster.configPath, "--dir", h.directory)
+	process.Args = append(process.Args, h.serveFlags...)
 	process.Stderr = h.t.Output()
 	process.Env = append(os.Environ(), "GORACE=halt_on_error=1")
 	requireSuccess(h.t, process.Start())

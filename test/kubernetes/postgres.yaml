@@ -8,6 +8,7 @@ spec:
     spec:
       hostNetwork: true # The test cluster has no kube-proxy, and no routes to its pods.
       automountServiceAccountToken: false
+      terminationGracePeriodSeconds: 10 # SIGTERM makes PostgreSQL wait for its clients.
       securityContext: {runAsUser: 999, fsGroup: 999, fsGroupChangePolicy: OnRootMismatch}
       containers:
         - name: postgres

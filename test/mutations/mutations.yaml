@@ -3874,7 +3874,7 @@
   package: ./internal/csi
   test: TestOnlyBlankDeviceIsFormatted
   edits:
-    - file: internal/csi/filesystem.go
+    - file: internal/blockformat/formatter.go
       old: "if err != nil || !isBlank && !hasMarker {"
       new: "if err != nil || false && !isBlank && !hasMarker {"
 - name: partial-volume-admits-clients
@@ -3953,3 +3953,35 @@
     - file: internal/hostsetup/disks.go
       old: "case hasSeveralDisks && otherPath != diskPath:"
       new: "case false && hasSeveralDisks && otherPath != diskPath:"
+- name: pod-deleted-without-fence
+  rule: A pod is force-deleted only after its node is fenced
+  package: ./internal/podrecovery
+  test: TestForcedDeletionFollowsFence
+  edits:
+    - file: internal/podrecovery/actions.go
+      old: "next.host); err != nil {"
+      new: "next.host); false {"
+- name: control-plane-outage-fences-nodes
+  rule: No node counts as lost until another has renewed its Lease steadily
+  package: ./internal/podrecovery
+  test: TestPlanActions
+  edits:
+    - file: internal/podrecovery/nodes.go
+      old: "if other == leaseStable {"
+      new: "if other != leaseSilent {"
+- name: recovery-fences-foreign-host
+  rule: The recovery controller fences no host outside its Kubernetes cluster
+  package: ./internal/podrecovery
+  test: TestPlanActions
+  edits:
+    - file: internal/podrecovery/plan.go
+      old: "if isKnown {"
+      new: "if isKnown || true {"
+- name: csi-stores-plaintext-without-key
+  rule: An encrypted volume is not mounted without its key
+  package: ./internal/csi
+  test: TestEncryptionRequiresAttributeAndKey
+  edits:
+    - file: internal/csi/encryption.go
+      old: 'case encryption == "" && !hasKey:'
+      new: 'case !hasKey && true:'

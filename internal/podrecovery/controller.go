@@ -1,0 +1,208 @@
+package podrecovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/client-go/kubernetes"
+	"k8s.io/client-go/kubernetes/scheme"
+	coreclient "k8s.io/client-go/kubernetes/typed/core/v1"
+	"k8s.io/client-go/tools/leaderelection"
+	"k8s.io/client-go/tools/leaderelection/resourcelock"
+	"k8s.io/client-go/tools/record"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/client"
+	"github.com/epochvol/epochvol/internal/clock"
+	"github.com/epochvol/epochvol/internal/csi"
+)
+
+// componentName names the leader's Lease, and the webhook's Service, EndpointSlice and configuration.
+const componentName = "epochvol-recovery"
+
+const (
+	passInterval = time.Second
+	// registrationInterval is how soon the leader repairs a webhook configuration that was replaced.
+	registrationInterval = 30 * time.Second
+	listingTimeout       = 10 * time.Second
+	actionTimeout        = 30 * time.Second
+	// Beyond maxActionCount running actions, the others wait.
+	maxActionCount = 512
+
+	leaderLeaseDuration = 15 * time.Second
+	leaderRenewDeadline = 10 * time.Second
+	leaderRetryPeriod   = 2 * time.Second
+)
+
+// Cluster is the part of client.Client that the controller uses.
+type Cluster interface {
+	ListVolumes(context.Context, *epochvolv1.ListVolumesRequest) (*epochvolv1.ListVolumesResponse, error)
+	ListFailovers(context.Context, *epochvolv1.ListFailoversRequest) (*epochvolv1.ListFailoversResponse, error)
+	ReleaseHost(ctx context.Context, name, host string) (hadAttachment bool, _ error)
+}
+
+// Options configures RunController.
+type Options struct {
+	// Cluster must have an administrator's certificate.
+	Cluster Cluster
+	// OpenAPI returns a client that has its own rate limit.
+	OpenAPI func() (kubernetes.Interface, error)
+	// Namespace has the leader's Lease and the webhook's Service.
+	Namespace string
+	// WebhookAddress must be reachable from the API server.
+	WebhookAddress netip.AddrPort
+	Logger         *slog.Logger
+}
+
+// Controller is one replica. Only the leader changes anything.
+type Controller struct {
+	options   Options
+	cluster   Cluster
+	api       kubernetes.Interface
+	recorder  record.EventRecorder
+	informers *informers
+	// latestState is that of the last pass, or nil before the first.
+	latestState atomic.Pointer[state]
+}
+
+// RunController returns nil once ctx ends. A replica that loses the leader's Lease campaigns again.
+func RunController(ctx context.Context, options Options) error {
+	// Thousands of actions must delay neither the renewal of the leader's Lease nor their own Events.
+	api, actionErr := options.OpenAPI()
+	electionAPI, electionErr := options.OpenAPI()
+	eventAPI, eventErr := options.OpenAPI()
+	if err := errors.Join(actionErr, electionErr, eventErr); err != nil {
+		return err
+	}
+	broadcaster := record.NewBroadcaster(record.WithContext(ctx))
+	broadcaster.StartRecordingToSink(&coreclient.EventSinkImpl{Interface: eventAPI.CoreV1().Events("")})
+	c := &Controller{
+		options: options, cluster: options.Cluster, api: api,
+		recorder: broadcaster.NewRecorder(scheme.Scheme, corev1.EventSource{Component: componentName}),
+	}
+	server, certificatePEM, err := c.newWebhookServer()
+	if err != nil {
+		return err
+	}
+	if c.informers, err = startInformers(ctx, api); err != nil {
+		return err
+	}
+	elector, err := leaderelection.NewLeaderElector(leaderelection.LeaderElectionConfig{
+		Lock: &resourcelock.LeaseLock{
+			LeaseMeta: metav1.ObjectMeta{Namespace: options.Namespace, Name: componentName},
+			Client:    electionAPI.CoordinationV1(),
+			LockConfig: resourcelock.ResourceLockConfig{
+				Identity: fmt.Sprintf("%s-%x", options.WebhookAddress.Addr(), client.GenerateID()),
+			},
+		},
+		LeaseDuration: leaderLeaseDuration, RenewDeadline: leaderRenewDeadline, RetryPeriod: leaderRetryPeriod,
+		ReleaseOnCancel: true,
+		Callbacks: leaderelection.LeaderCallbacks{
+			OnStartedLeading: func(ctx context.Context) { c.runLeader(ctx, certificatePEM) }, OnStoppedLeading: func() {},
+		},
+	})
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return server.ListenAndServeTLS("", "") })
+	for ctx.Err() == nil {
+		elector.Run(ctx)
+	}
+	_ = server.Close()
+	if err := group.Wait(); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve the webhook: %w", err)
+	}
+	return nil
+}
+
+// runLeader registers the webhook before it deletes a pod. If that fails, pods are still replaced.
+func (c *Controller) runLeader(ctx context.Context, certificatePEM []byte) {
+	c.latestState.Store(c.informers.readState())
+	registerWebhook := func(ctx context.Context) error { return c.registerWebhook(ctx, certificatePEM) }
+	c.runStep(ctx, "registering the webhook", registerWebhook)
+	webhookStartTime := time.Now()
+	go c.repeatStep(ctx, registrationInterval, "registering the webhook", registerWebhook)
+	go c.repeatStep(ctx, failoverInterval, "reporting failovers", func(ctx context.Context) error {
+		return c.reportFailovers(ctx, c.latestState.Load())
+	})
+	var actions schedule
+	slots := semaphore.NewWeighted(maxActionCount)
+	for clock.SleepFor(ctx, passInterval) { // The first interval lets the API servers see the registration.
+		s := c.informers.readState()
+		s.webhookStartTime, s.volumes = webhookStartTime, c.listVolumes(ctx, s)
+		c.latestState.Store(s)
+		for _, next := range actions.startDueActions(planActions(s), time.Now()) {
+			go func() {
+				// The timeout includes the wait for a slot, so that no action runs on an old state.
+				hasSucceeded := c.runStep(ctx, next.getKey(), func(ctx context.Context) error {
+					if err := slots.Acquire(ctx, 1); err != nil {
+						return err
+					}
+					defer slots.Release(1)
+					return c.executeAction(ctx, next)
+				})
+				if hasSucceeded {
+					c.options.Logger.Info("done", "operation", next.getKey(), "cause", next.message)
+				}
+				actions.finishAction(next, !hasSucceeded, time.Now())
+			}()
+		}
+	}
+}
+
+func (c *Controller) runStep(ctx context.Context, operation string, run func(context.Context) error) (hasSucceeded bool) {
+	stepContext, cancel := context.WithTimeout(ctx, actionTimeout)
+	defer cancel()
+	err := run(stepContext)
+	if err != nil && ctx.Err() == nil {
+		c.options.Logger.Warn("failed", "operation", operation, "error", err)
+	}
+	return err == nil
+}
+
+func (c *Controller) repeatStep(
+	ctx context.Context, interval time.Duration, operation string, run func(context.Context) error,
+) {
+	for clock.SleepFor(ctx, interval) {
+		c.runStep(ctx, operation, run)
+	}
+}
+
+// listVolumes returns nil if no epochvol controller answers.
+func (c *Controller) listVolumes(ctx context.Context, s *state) map[csi.Handle]*epochvolv1.Volume {
+	request := &epochvolv1.ListVolumesRequest{OmitsUnknownNames: true}
+	for _, persistentVolume := range s.persistentVolumes {
+		if handle, isOwn := getHandle(persistentVolume); isOwn {
+			request.Names = append(request.Names, handle.Name)
+		}
+	}
+	volumes := map[csi.Handle]*epochvolv1.Volume{}
+	if len(request.Names) == 0 {
+		return volumes
+	}
+	slices.Sort(request.Names)
+	request.Names = slices.Compact(request.Names)
+	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
+	defer cancel()
+	listing, err := c.cluster.ListVolumes(ctx, request)
+	if err != nil {
+		c.options.Logger.Warn("failed", "operation", "listing the volumes", "error", err)
+		return nil
+	}
+	for _, volume := range listing.GetVolumes() {
+		volumes[csi.GetHandle(volume)] = volume
+	}
+	return volumes
+}

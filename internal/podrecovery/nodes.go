@@ -1,0 +1,157 @@
+package podrecovery
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	corev1 "k8s.io/api/core/v1"
+	corev1helpers "k8s.io/component-helpers/scheduling/corev1"
+	"k8s.io/component-helpers/scheduling/corev1/nodeaffinity"
+	"k8s.io/klog/v2"
+)
+
+// leaseTimeout is two of the kubelet's renewal intervals.
+const leaseTimeout = 20 * time.Second
+
+// leaseState describes a node's Lease.
+type leaseState int
+
+const (
+	// leaseSilent is a Lease that is absent, or was not renewed for leaseTimeout.
+	leaseSilent leaseState = iota
+	// leaseRenewed is a Lease whose renewals began less than leaseTimeout ago.
+	leaseRenewed
+	// leaseStable proves that the API server and this process could have noticed a renewal of any
+	// other Lease within the last leaseTimeout.
+	leaseStable
+)
+
+// leaseTracker times the nodes' renewals on the local clock. The zero value is ready for use.
+type leaseTracker struct {
+	mutex    sync.Mutex
+	renewals map[string]renewalSeries
+}
+
+// renewalSeries has no gap of leaseTimeout.
+type renewalSeries struct {
+	startTime, lastTime time.Time
+	// renewTime is the last one in the Lease, on the node's clock.
+	renewTime time.Time
+}
+
+func (t *leaseTracker) recordLease(nodeName string, renewTime, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	series, isKnown := t.renewals[nodeName]
+	if isKnown && series.renewTime.Equal(renewTime) {
+		return
+	}
+	if !isKnown || now.Sub(series.lastTime) >= leaseTimeout {
+		series.startTime = now
+	}
+	series.lastTime, series.renewTime = now, renewTime
+	if t.renewals == nil {
+		t.renewals = map[string]renewalSeries{}
+	}
+	t.renewals[nodeName] = series
+}
+
+func (t *leaseTracker) removeLease(nodeName string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.renewals, nodeName)
+}
+
+func (t *leaseTracker) getStates(now time.Time) map[string]leaseState {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	states := make(map[string]leaseState, len(t.renewals))
+	for name, series := range t.renewals {
+		switch {
+		case now.Sub(series.lastTime) >= leaseTimeout:
+		case now.Sub(series.startTime) < leaseTimeout:
+			states[name] = leaseRenewed
+		default:
+			states[name] = leaseStable
+		}
+	}
+	return states
+}
+
+// isNodeSilent is false while no node renews its Lease, because the fault may be the control plane's.
+func (s *state) isNodeSilent(name string) bool {
+	if s.leases[name] != leaseSilent {
+		return false
+	}
+	for _, other := range s.leases {
+		if other == leaseStable {
+			return true
+		}
+	}
+	return false
+}
+
+// isNodeLost also requires that Kubernetes has marked the node unreachable, or has deleted it.
+func (s *state) isNodeLost(name string) bool {
+	return s.isNodeSilent(name) && getReadyStatus(s.nodes[name]) == corev1.ConditionUnknown
+}
+
+// getReadyStatus accepts a nil node.
+func getReadyStatus(node *corev1.Node) corev1.ConditionStatus {
+	if node != nil {
+		for _, condition := range node.Status.Conditions {
+			if condition.Type == corev1.NodeReady {
+				return condition.Status
+			}
+		}
+	}
+	return corev1.ConditionUnknown
+}
+
+func (s *state) getNodeRegion(name string) string {
+	if node := s.nodes[name]; node != nil {
+		return node.Labels[corev1.LabelTopologyRegion]
+	}
+	return ""
+}
+
+// hasNodeForPod reports whether region has a working node that the selectors and tolerations of pod
+// allow, apart from the controller's own selector. It does not consider free resources.
+func (s *state) hasNodeForPod(region string, pod *corev1.Pod) bool {
+	selector := pod.Spec.NodeSelector
+	if recorded, _ := decodePlacement(pod); recorded.HasSelector {
+		selector = maps.Clone(selector)
+		delete(selector, corev1.LabelTopologyRegion)
+	}
+	affinity := nodeaffinity.NewRequiredNodeAffinity(selector, pod.Spec.Affinity)
+	isBlocking := func(taint corev1.Taint) bool {
+		return taint.Effect != corev1.TaintEffectPreferNoSchedule && !isTolerated(pod.Spec.Tolerations, taint)
+	}
+	for name, node := range s.nodes {
+		if region == "" || node.Labels[corev1.LabelTopologyRegion] != region {
+			continue
+		}
+		isWorking := getReadyStatus(node) == corev1.ConditionTrue && !s.isNodeSilent(name)
+		if !isWorking || node.Spec.Unschedulable || slices.ContainsFunc(node.Spec.Taints, isBlocking) {
+			continue
+		}
+		if isMatching, _ := affinity.Match(node); isMatching { // An invalid term matches no node.
+			return true
+		}
+	}
+	return false
+}
+
+func isTolerated(tolerations []corev1.Toleration, taint corev1.Taint) bool {
+	return corev1helpers.TolerationsTolerateTaint(klog.Background(), tolerations, &taint, true)
+}
+
+// staysOnLostNode reports whether pod tolerates an unreachable node without a time limit.
+func staysOnLostNode(pod *corev1.Pod) bool {
+	unlimited := slices.DeleteFunc(slices.Clone(pod.Spec.Tolerations), func(toleration corev1.Toleration) bool {
+		return toleration.TolerationSeconds != nil
+	})
+	return isTolerated(unlimited, corev1.Taint{Key: corev1.TaintNodeUnreachable, Effect: corev1.TaintEffectNoExecute})
+}

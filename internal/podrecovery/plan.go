@@ -1,0 +1,310 @@
+package podrecovery
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/csi"
+)
+
+const (
+	// skewTimeout covers the delay between a change of an attachment and that of its pod's status.
+	skewTimeout = 10 * time.Second
+	// deletionTimeout is how long a live kubelet has to remove a pod whose mount has failed.
+	deletionTimeout = 30 * time.Second
+)
+
+type actionKind string
+
+const (
+	// actionPlace removes the gate, and records the placement.
+	actionPlace actionKind = "place"
+	// actionEvict respects the pod's disruption budget and grace period.
+	actionEvict actionKind = "evict"
+	// actionDelete has a short grace period. The kubelet releases the volumes.
+	actionDelete actionKind = "delete"
+	// actionForceDelete fences the node, and then deletes the pod without the kubelet.
+	actionForceDelete actionKind = "force-delete"
+	// actionWarn only records an Event.
+	actionWarn actionKind = "warn"
+	// actionRecordHost sets hostAnnotation.
+	actionRecordHost actionKind = "record-host"
+	// actionRelease fences a host that has no pod with the volume.
+	actionRelease actionKind = "release"
+)
+
+type action struct {
+	kind actionKind
+	// delay is how long every pass must have planned the action before it runs.
+	delay time.Duration
+	// Exactly one of pod and persistentVolume is set.
+	pod              *corev1.Pod
+	persistentVolume *corev1.PersistentVolume
+	// host is fenced from the volumes fencedNames, or recorded.
+	host        string
+	fencedNames []string
+	placement   placement
+	// message is the text of an Event, or empty.
+	message string
+}
+
+// getKey identifies the action across passes.
+func (a action) getKey() string {
+	if a.pod != nil {
+		return fmt.Sprintf("%s pod %s/%s %s", a.kind, a.pod.Namespace, a.pod.Name, a.pod.UID)
+	}
+	return fmt.Sprintf("%s volume %s host %s", a.kind, a.persistentVolume.Name, a.host)
+}
+
+// planner is one pass.
+type planner struct {
+	*state
+	// users has the scheduled pods that have not ended, by the name of their PersistentVolume.
+	users   map[string][]*corev1.Pod
+	actions []action
+}
+
+func planActions(s *state) []action {
+	p := &planner{state: s, users: map[string][]*corev1.Pod{}}
+	volumesByPod := make([][]podVolume, len(s.pods))
+	for index, pod := range s.pods {
+		volumes, isComplete := s.listPodVolumes(pod)
+		volumesByPod[index] = volumes
+		if isComplete && (len(volumes) == 0 || s.volumes != nil) {
+			p.planPlacement(pod, volumes)
+		}
+		for _, used := range volumes {
+			if used.persistentVolume != nil && pod.Spec.NodeName != "" && !hasEnded(pod) && !isForceDeleted(pod) {
+				p.users[used.persistentVolume.Name] = append(p.users[used.persistentVolume.Name], pod)
+			}
+		}
+	}
+	if s.volumes == nil {
+		return p.actions
+	}
+	for index, pod := range s.pods {
+		if len(volumesByPod[index]) > 0 && !isGated(pod) && !isForceDeleted(pod) {
+			p.planReplacement(pod, volumesByPod[index])
+		}
+	}
+	for _, persistentVolume := range s.persistentVolumes {
+		if handle, isOwn := getHandle(persistentVolume); isOwn {
+			p.planRelease(persistentVolume, s.volumes[handle])
+		}
+	}
+	return p.actions
+}
+
+// chooseRegion returns the owner's region, or "" if that has no node for pod.
+func (s *state) chooseRegion(pod *corev1.Pod, volumes []podVolume) string {
+	if region := getOwnerRegion(volumes); s.hasNodeForPod(region, pod) {
+		return region
+	}
+	return ""
+}
+
+func (p *planner) planPlacement(pod *corev1.Pod, volumes []podVolume) {
+	if pod.DeletionTimestamp != nil || hasEnded(pod) || len(volumes) == 0 && !isGated(pod) {
+		return
+	}
+	recorded, isRecorded := decodePlacement(pod)
+	next := action{kind: actionPlace, pod: pod}
+	switch {
+	case isGated(pod):
+		next.placement.Region = p.chooseRegion(pod, volumes)
+		_, hasOwnSelector := pod.Spec.NodeSelector[corev1.LabelTopologyRegion]
+		next.placement.HasSelector = next.placement.Region != "" && !hasOwnSelector
+		next.message = describeSeparateGroups(volumes)
+	case isRecorded:
+		next.placement = recorded
+	case pod.CreationTimestamp.After(p.webhookStartTime):
+		// The replacement of an evicted pod could miss the gate too, so this one stays until its volume moves.
+		next.placement.Region = getOwnerRegion(volumes)
+		next.message = "The pod has missed the webhook of epochvol, and may run outside the region of its volume"
+	}
+	generations := map[string]uint64{}
+	for _, used := range volumes {
+		if used.volume != nil {
+			generations[used.volume.Name] = used.volume.Generation
+		}
+	}
+	maps.Copy(generations, next.placement.Generations)
+	if len(volumes) > 0 {
+		next.placement.Generations = generations
+	}
+	if isGated(pod) || !isRecorded || len(generations) > len(recorded.Generations) {
+		p.actions = append(p.actions, next)
+	}
+}
+
+// describeSeparateGroups returns "" unless a failover could return the volumes to different times.
+func describeSeparateGroups(volumes []podVolume) string {
+	for _, used := range volumes {
+		first, group := volumes[0], used.claim.Annotations[csi.GroupAnnotation]
+		isSameGroup := group != "" && group == first.claim.Annotations[csi.GroupAnnotation]
+		if used.volume != nil && first.volume != nil {
+			isSameGroup = used.volume.Group != "" && used.volume.Group == first.volume.Group
+		}
+		if used.claim != first.claim && !isSameGroup {
+			return fmt.Sprintf("The claims %s and %s are not in one consistency group, so they fail over separately",
+				first.claim.Name, used.claim.Name)
+		}
+	}
+	return ""
+}
+
+// describeMountFailure returns "" unless a mount of pod has failed. delay is that of action.
+func describeMountFailure(pod *corev1.Pod, volumes []podVolume) (cause string, delay time.Duration) {
+	recorded, _ := decodePlacement(pod)
+	host := csi.GetHostName(pod.Spec.NodeName)
+	// A rebuild of the quorum leaves the ID 0 in each attachment that it has fenced.
+	isOwn := func(attachment *epochvolv1.Attachment) bool { return attachment.Host == host && attachment.Id != 0 }
+	for _, used := range volumes {
+		switch generation, isRecorded := recorded.Generations[used.volume.GetName()]; {
+		case used.volume == nil || hasEnded(pod):
+		case isRecorded && generation != used.volume.Generation:
+			return fmt.Sprintf("Volume %s has failed over from generation %d to %d",
+				used.volume.Name, generation, used.volume.Generation), 0
+		case hasMounted(pod) && !slices.ContainsFunc(used.volume.Attachments, isOwn):
+			cause = fmt.Sprintf("Volume %s is no longer attached to node %s", used.volume.Name, pod.Spec.NodeName)
+		}
+	}
+	return cause, skewTimeout
+}
+
+// isReplaceable reports whether a workload controller creates another pod, which may run elsewhere.
+func isReplaceable(pod *corev1.Pod) bool {
+	owner := metav1.GetControllerOfNoCopy(pod)
+	return owner != nil && owner.Kind != "Node"
+}
+
+func (p *planner) planReplacement(pod *corev1.Pod, volumes []podVolume) {
+	nodeName, isTerminating := pod.Spec.NodeName, pod.DeletionTimestamp != nil
+	if hasEnded(pod) && !isTerminating {
+		return
+	}
+	if nodeName == "" {
+		p.planUnscheduledPod(pod, volumes)
+		return
+	}
+	cause, delay := describeMountFailure(pod, volumes)
+	isUnreachable := cause != "" && p.isNodeSilent(nodeName)
+	if cause == "" && p.isNodeLost(nodeName) && (isTerminating || !staysOnLostNode(pod)) {
+		cause, delay, isUnreachable = fmt.Sprintf("Node %s is unreachable", nodeName), 0, true
+	}
+	if cause == "" {
+		p.planEviction(pod, volumes)
+		return
+	}
+	if !isReplaceable(pod) && !isTerminating {
+		message := cause + ". The pod has no workload controller, so delete it and create it again"
+		p.actions = append(p.actions, action{kind: actionWarn, delay: delay, pod: pod, message: message})
+		return
+	}
+	mayForce := !slices.ContainsFunc(volumes, forbidsForcedDeletion)
+	hasLongGracePeriod := pod.DeletionGracePeriodSeconds == nil || *pod.DeletionGracePeriodSeconds > gracePeriodSeconds
+	if hasLongGracePeriod && (!isUnreachable || !mayForce) {
+		p.actions = append(p.actions, action{kind: actionDelete, delay: delay, pod: pod, message: cause})
+	}
+	if !isUnreachable {
+		delay += deletionTimeout
+	}
+	if mayForce {
+		p.actions = append(p.actions, action{
+			kind: actionForceDelete, delay: delay, pod: pod, message: cause + ". Fenced the node, and deleted the pod",
+			host: csi.GetHostName(nodeName), fencedNames: p.listFencedNames(pod, volumes),
+		})
+	}
+}
+
+func forbidsForcedDeletion(used podVolume) bool {
+	return used.persistentVolume != nil &&
+		used.persistentVolume.Spec.CSI.VolumeAttributes[csi.ForcePodDeletionParameter] == "false"
+}
+
+// listFencedNames omits each volume that another host holds, which has fenced the node of pod, and
+// each that another pod of a live node still uses.
+func (p *planner) listFencedNames(pod *corev1.Pod, volumes []podVolume) (names []string) {
+	nodeName := pod.Spec.NodeName
+	isOwn := func(attachment *epochvolv1.Attachment) bool { return attachment.Host == csi.GetHostName(nodeName) }
+	isLiveNeighbor := func(other *corev1.Pod) bool {
+		isNeighbor := other != pod && other.Spec.NodeName == nodeName
+		return isNeighbor && other.DeletionTimestamp == nil && !p.isNodeSilent(nodeName)
+	}
+	for _, used := range volumes {
+		if used.volume == nil || slices.ContainsFunc(p.users[used.persistentVolume.Name], isLiveNeighbor) {
+			continue
+		}
+		if attachments := used.volume.Attachments; len(attachments) == 0 || slices.ContainsFunc(attachments, isOwn) {
+			names = append(names, used.volume.Name)
+		}
+	}
+	return names
+}
+
+// planUnscheduledPod deletes a pod whose selector is outdated, because a selector cannot be changed.
+func (p *planner) planUnscheduledPod(pod *corev1.Pod, volumes []podVolume) {
+	recorded, _ := decodePlacement(pod)
+	isOutdated := recorded.HasSelector && p.chooseRegion(pod, volumes) != recorded.Region
+	if isOutdated && isReplaceable(pod) && pod.DeletionTimestamp == nil {
+		message := fmt.Sprintf("Region %s no longer has both the pod's volume and a node for it", recorded.Region)
+		p.actions = append(p.actions, action{kind: actionDelete, delay: skewTimeout, pod: pod, message: message})
+	}
+}
+
+// planEviction evicts a pod at most once for each move, since its replacement records the new region.
+func (p *planner) planEviction(pod *corev1.Pod, volumes []podVolume) {
+	region := getOwnerRegion(volumes)
+	if region == p.getNodeRegion(pod.Spec.NodeName) || pod.DeletionTimestamp != nil || !isReplaceable(pod) {
+		return
+	}
+	isMoving := func(used podVolume) bool { return !used.volume.GetIsServing() || used.volume.TargetRegion != "" }
+	recorded, isRecorded := decodePlacement(pod)
+	if !isRecorded || recorded.Region == region || slices.ContainsFunc(volumes, isMoving) || !p.hasNodeForPod(region, pod) {
+		return
+	}
+	message := fmt.Sprintf("Volume %s is served in region %s", volumes[0].volume.Name, region)
+	p.actions = append(p.actions, action{kind: actionEvict, pod: pod, message: message})
+}
+
+// planRelease fences a node that holds volume without a pod, if that blocks a pod or the volume's
+// deletion. It never fences a host outside this cluster.
+func (p *planner) planRelease(persistentVolume *corev1.PersistentVolume, volume *epochvolv1.Volume) {
+	if len(volume.GetAttachments()) != 1 || volume.Attachments[0].IsShared {
+		return
+	}
+	host, users := volume.Attachments[0].Host, p.users[persistentVolume.Name]
+	isRecorded := persistentVolume.Annotations[hostAnnotation] == host
+	if slices.ContainsFunc(users, func(pod *corev1.Pod) bool { return csi.GetHostName(pod.Spec.NodeName) == host }) {
+		if !isRecorded {
+			p.actions = append(p.actions, action{kind: actionRecordHost, persistentVolume: persistentVolume, host: host})
+		}
+		return
+	}
+	isAwaitingDeletion := persistentVolume.Status.Phase == corev1.VolumeReleased &&
+		persistentVolume.Spec.PersistentVolumeReclaimPolicy == corev1.PersistentVolumeReclaimDelete
+	if len(users) == 0 && !isAwaitingDeletion {
+		return
+	}
+	isKnown, delay := isRecorded, skewTimeout
+	for name := range p.nodes {
+		if csi.GetHostName(name) == host {
+			isKnown = true
+			if !p.isNodeSilent(name) {
+				delay = deletionTimeout // The kubelet may be unmounting the volume.
+			}
+		}
+	}
+	if isKnown {
+		p.actions = append(p.actions, action{
+			kind: actionRelease, delay: delay, persistentVolume: persistentVolume, host: host,
+			fencedNames: []string{volume.Name}, message: fmt.Sprintf("Fenced node %s, which has no pod with the volume", host),
+		})
+	}
+}
