@@ -14,6 +14,17 @@ type policy struct {
 	residentWorkerCount int
 	// A worker polls for busyPollTime before it sleeps.
 	busyPollTime time.Duration
+	// Each worker after the second needs furtherWorkerUtilization of a thread more. A worker that is
+	// mostly idle costs wakeups, and moves the handlers' state between caches (journal/cpu.md).
+	furtherWorkerUtilization float64
+}
+
+// computeWorkerLimit returns the workers for handlers that use utilization threads.
+func (p policy) computeWorkerLimit(utilization float64) int {
+	if utilization < secondWorkerUtilization {
+		return 1
+	}
+	return 2 + int((utilization-secondWorkerUtilization)/p.furtherWorkerUtilization)
 }
 
 var isBusyPolling atomic.Bool
@@ -27,8 +38,8 @@ func getPolicy() policy {
 	if isBusyPolling.Load() {
 		return policy{
 			maxQueueDelay: 30 * time.Microsecond, residentWorkerCount: 3,
-			busyPollTime: 2 * time.Millisecond,
+			busyPollTime: 2 * time.Millisecond, furtherWorkerUtilization: 0.4,
 		}
 	}
-	return policy{maxQueueDelay: 250 * time.Microsecond, residentWorkerCount: 2}
+	return policy{maxQueueDelay: 250 * time.Microsecond, residentWorkerCount: 2, furtherWorkerUtilization: 0.8}
 }

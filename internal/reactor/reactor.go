@@ -21,10 +21,10 @@ import (
 const (
 	// A busy worker polls the sockets at least every pollInterval.
 	pollInterval = 100 * time.Microsecond
-	// The loop may have one more worker for each saturatedUtilization of a thread that its
-	// handlers used during the last utilizationInterval. At 0.8, large writes were slower.
-	saturatedUtilization = 0.4
-	utilizationInterval  = 20 * time.Millisecond
+	// The loop may have a second worker if its handlers used secondWorkerUtilization of a thread
+	// during the last utilizationInterval. At 0.8, large writes were slower.
+	secondWorkerUtilization = 0.4
+	utilizationInterval     = 20 * time.Millisecond
 	// After a step of minLongStepTime, the next step of that handler is expected to be long too.
 	minLongStepTime = 100 * time.Microsecond
 	// If no step starts for a whole watchdogInterval, the workers within one are replaced.
@@ -156,7 +156,7 @@ func (r *reactor) runWorker() {
 func (r *reactor) updateWorkerLimit(now time.Duration) {
 	if elapsed := now - r.intervalStartTime; elapsed >= utilizationInterval {
 		utilization := float64(r.busyTime) / float64(elapsed)
-		r.workerLimit = min(1+int(utilization/saturatedUtilization), r.maxWorkerCount)
+		r.workerLimit = min(getPolicy().computeWorkerLimit(utilization), r.maxWorkerCount)
 		r.busyTime, r.intervalStartTime = 0, now
 	}
 }
