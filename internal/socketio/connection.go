@@ -133,7 +133,9 @@ func writeRecords(connection *tls.Conn, buffers net.Buffers) (unsent net.Buffers
 		if err = batching.sendBatch(); err != nil || len(buffers) == 0 {
 			break
 		}
-		batching.beginBatch()
+		if !fitsOneRecord(buffers) { // A single record needs no copy to the batch.
+			batching.beginBatch()
+		}
 		writer := plaintextWriters.Get().(*bufio.Writer)
 		writer.Reset(connection)
 		for remainingBytes := batchBytes; remainingBytes > 0 && len(buffers) > 0; {
@@ -147,6 +149,16 @@ func writeRecords(connection *tls.Conn, buffers net.Buffers) (unsent net.Buffers
 		plaintextWriters.Put(writer)
 	}
 	return buffers, err
+}
+
+func fitsOneRecord(buffers net.Buffers) bool {
+	remainingBytes := maxRecordBytes
+	for _, buffer := range buffers {
+		if remainingBytes -= len(buffer); remainingBytes < 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // ConsumeBytes removes the first byteCount bytes from buffers, and the empty buffers after them.
