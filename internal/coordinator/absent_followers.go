@@ -75,3 +75,20 @@ func (c *Coordinator) findReturningStandbyRegion(g *group, p *placementBatch) *r
 	}
 	return n.region
 }
+
+// findReturningWitnessRegion returns the resyncing region to which the witness of g has yet to move
+// from its standby's region, or nil. `active` tells the operator that another region may be lost.
+func (c *Coordinator) findReturningWitnessRegion(g *group, p *placementBatch) *region {
+	standby, witness := g.record.FindCountedFollower(replicaset.Standby), g.record.FindCountedFollower(replicaset.Witness)
+	sharesRegion := witness != nil && witness.Member.Region == standby.GetMember().GetRegion()
+	if !sharesRegion || !c.getStatus(g, p.now).GetIsServing() {
+		return nil
+	}
+	for _, r := range c.regionList {
+		isUnused := r.name != g.record.Owner.Region && r.name != witness.Member.Region
+		if isUnused && !r.isActive() && slices.ContainsFunc(r.nodes, p.isAvailable) {
+			return r
+		}
+	}
+	return nil
+}

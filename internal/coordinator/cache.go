@@ -472,7 +472,7 @@ func (c *Coordinator) indexMembership(n *node, g *group, delta int) {
 		delete(n.groups, record.Id)
 	}
 	if follower := record.FindFollower(name); follower != nil {
-		n.roleCounts[follower.Role] += delta
+		n.roleCounts[follower.GetBaseRole()] += delta
 	} else if name == record.Owner.Node {
 		n.roleCounts[roleOwner] += delta
 		if n.ownedGroups[record.Id] = g; delta < 0 {

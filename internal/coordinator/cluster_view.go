@@ -70,6 +70,15 @@ func (v *clusterView) HasNode(region string, isMatch func(reconciler.Node) bool)
 	})
 }
 
+func (v *clusterView) ListActiveRegions() (names []string) {
+	for _, r := range v.coordinator.regionList {
+		if r.isActive() {
+			names = append(names, r.name)
+		}
+	}
+	return names
+}
+
 func (v *clusterView) ListRemoteRegions() []string {
 	return v.batch.ListOtherRegions(v.edit.record.Owner.Region)
 }
@@ -92,6 +101,10 @@ func (v *clusterView) createRequest(region string, role wire.Role) placement.Req
 
 func (v *clusterView) FindNode(region string, role wire.Role) string {
 	return v.batch.FindNode(v.createRequest(region, role))
+}
+
+func (v *clusterView) FindWitnessBeside(name string) string {
+	return v.batch.FindNodeBeside(name, v.createRequest(v.coordinator.nodes[name].region.name, replicaset.Witness))
 }
 
 func (v *clusterView) FindCopyNode(region string) string {

@@ -62,7 +62,7 @@ func (c *Coordinator) checkRepairSources(n *node, isAbandoned bool) (roleCounts 
 		if !isAbandoned {
 			return roleCounts, createError(connect.CodeFailedPrecondition, "%s", describeRepairSource(n.record.Name, g))
 		}
-		roleCounts[follower.Role]++
+		roleCounts[follower.GetBaseRole()]++
 	}
 	return roleCounts, nil
 }

@@ -98,6 +98,9 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 		if r := c.findReturningStandbyRegion(g, placement); r != nil {
 			pass.pendingReplicaCounts[r]++
 		}
+		if r := c.findReturningWitnessRegion(g, placement); r != nil {
+			pass.pendingReplicaCounts[r]++
+		}
 		if g.isBusy || now < g.retryTime {
 			continue
 		}

@@ -76,6 +76,9 @@ func (p *placementBatch) countAddedLoad(
 	if previous == nil || previous.IsLost {
 		previous = &replicaset.Replica{Status: replicaset.Retired}
 	}
+	if next.Role == replicaset.Spare {
+		next.Role = replicaset.Witness // The placement counts both as witnesses.
+	}
 	isNewCopy := next.Content == replicaset.Full && previous.Content != replicaset.Full
 	switch {
 	case next.IsSuccessor && !previous.IsSuccessor:

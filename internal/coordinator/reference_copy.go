@@ -45,7 +45,7 @@ func (c *Coordinator) usesUncomparedCopy(r *recovery) bool {
 		return false
 	}
 	hasOwnCopy := c.rankRemoteCopy(r, r.candidate) > 0
-	fetchesWholeCopy := candidate.Role == wire.Role_ROLE_WITNESS && !hasOwnCopy || r.candidate.getCompleteEnd() == 0
+	fetchesWholeCopy := candidate.GetBaseRole() == wire.Role_ROLE_WITNESS && !hasOwnCopy || r.candidate.getCompleteEnd() == 0
 	return slices.ContainsFunc(r.record.Followers, func(follower *wire.Follower) bool {
 		isUncompared := c.needsComparison(r.record, follower) || isReferenceCopy(r.record, follower)
 		return (follower == candidate || fetchesWholeCopy) && isUncompared

@@ -26,7 +26,7 @@ func isStandbyUnproven(previous *wire.GroupRecord, status *wire.GroupStatus, sta
 		return false
 	case !proto.Equal(standby.Member, entry.GetMember()) || entry.AwaitedNode != "" || !storesReplica(entry):
 		return true
-	case entry.Role == wire.Role_ROLE_WITNESS:
+	case entry.GetBaseRole() == wire.Role_ROLE_WITNESS:
 		return entry != previous.FindCountedFollower(wire.Role_ROLE_WITNESS) || !status.GetIsWitnessComplete()
 	case entry == previous.FindLearner(wire.Role_ROLE_STANDBY):
 		return !status.GetIsLearnerReady()

@@ -9,11 +9,12 @@ import "github.com/epochvol/epochvol/internal/wire"
 // Role is a follower's function in its group.
 type Role = wire.Role
 
-// The standby and the witness are outside the owner's region, and the mirror is inside it.
+// The mirror is inside the owner's region, and the others are outside it.
 const (
 	Standby = wire.Role_ROLE_STANDBY
 	Witness = wire.Role_ROLE_WITNESS
 	Mirror  = wire.Role_ROLE_MIRROR
+	Spare   = wire.Role_ROLE_SPARE
 )
 
 // Status is a replica's stage of membership.

@@ -5,7 +5,7 @@ import "github.com/epochvol/epochvol/internal/wire"
 // dropAbandonedFetch frees what a witness has fetched as the candidate of a recovery that another node has won.
 // Those versions precede its ranges, so nothing reads them, and no backfill completes them.
 func (g *group) dropAbandonedFetch() {
-	if g.membership.GetRole() != wire.Role_ROLE_WITNESS || g.holdsRemoteCopy() {
+	if g.membership.GetLoadRole() != wire.Role_ROLE_WITNESS || g.holdsRemoteCopy() {
 		return
 	}
 	ranges := g.getRanges()

@@ -130,7 +130,7 @@ func (s *stream) isIdle() bool {
 	if s.isDivergent() || s.isFullWitness() && (!s.needsLogForCopy() || !s.hasCopy()) {
 		return false
 	}
-	if s == s.owner.witness && !s.isFullWitness() {
+	if s.isWitnessOrSpare() && !s.isFullWitness() {
 		return s.isStarted && !s.isStopped && !s.isActive && s.end == 0
 	}
 	return s.isFlowing() && s.sentHorizon >= s.owner.getHorizon()

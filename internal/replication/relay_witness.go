@@ -47,7 +47,7 @@ func (g *group) isRelaySource() bool {
 		return false
 	}
 	entry := g.metadata.Record.FindFollower(g.engine.options.NodeName)
-	isWitness := entry.GetRole() == wire.Role_ROLE_WITNESS
+	isWitness := entry.GetBaseRole() == wire.Role_ROLE_WITNESS
 	return isWitness && entry.Member.StoreId == g.engine.identity.StoreId && g.getCompleteEnd() < g.end
 }
 

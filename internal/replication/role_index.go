@@ -56,7 +56,7 @@ func (x *roleIndex) addGroup(g *group) {
 	if g.isNamedOwner() {
 		x.namedOwners = append(x.namedOwners, g)
 	}
-	role := g.metadata.Record.FindFollower(g.engine.options.NodeName).GetRole()
+	role := g.metadata.Record.FindFollower(g.engine.options.NodeName).GetBaseRole()
 	if role == wire.Role_ROLE_MIRROR {
 		x.mirrors = append(x.mirrors, g)
 		if !g.isSuccessor() && !g.isReferenceCopy() {

@@ -27,6 +27,7 @@ func (o *owner) updateStreams(now time.Duration) {
 	if o.mirror != nil && o.mirror.peer.record.IsStopping() {
 		o.isMirrorLeaving = true
 	}
+	o.selectWitness(now)
 	standby, witness := o.standby, o.witness
 	if witness != nil {
 		isNeeded := !standby.isCurrent(now) || standby.isOutOfSpace() || o.getLag(now) >= witnessLag ||
@@ -58,7 +59,7 @@ func (o *owner) updateStreams(now time.Duration) {
 		if s == nil {
 			continue
 		}
-		if s != witness && !s.isActive {
+		if s != witness && s != o.spare && !s.isActive {
 			s.setActive(true)
 		}
 		s.sendDueReset()

@@ -107,7 +107,7 @@ func (s *stream) isFlowing() bool { return s.isActive && s.isStarted && !s.isSto
 
 // keepsFullCopy reports whether a record that the follower misses leaves a hole to backfill.
 func (s *stream) keepsFullCopy() bool {
-	return s != nil && (s != s.owner.witness || s.isFullWitness() && s.isActive) && (!s.isMirror() || s.follower.HoldsCopy)
+	return s != nil && (!s.isWitnessOrSpare() || s.isFullWitness() && s.isActive) && (!s.isMirror() || s.follower.HoldsCopy)
 }
 
 func (s *stream) hasLease(now time.Duration) bool {

@@ -134,7 +134,7 @@ func (e *Engine) sendTailOffers(now time.Duration) {
 		if isDue {
 			offer.nextOfferTime = now + tailOfferInterval
 		}
-		for _, role := range [...]wire.Role{wire.Role_ROLE_STANDBY, wire.Role_ROLE_WITNESS} {
+		for _, role := range [...]wire.Role{wire.Role_ROLE_STANDBY, wire.Role_ROLE_WITNESS, wire.Role_ROLE_SPARE} {
 			p := offer.group.findFollowerPeer(role)
 			if p == nil {
 				continue

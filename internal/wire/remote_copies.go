@@ -23,5 +23,5 @@ func (f *Follower) GetLoadRole() Role {
 	if f.GetIsFullWitness() {
 		return Role_ROLE_STANDBY
 	}
-	return f.GetRole()
+	return f.GetBaseRole()
 }

@@ -41,6 +41,14 @@ func (r *GroupRecord) FindLearner(role Role) *Follower {
 	})
 }
 
+// GetBaseRole returns the follower's role, with a spare as a witness. It accepts a nil follower.
+func (f *Follower) GetBaseRole() Role {
+	if f.GetRole() == Role_ROLE_SPARE {
+		return Role_ROLE_WITNESS
+	}
+	return f.GetRole()
+}
+
 // DefaultLocalCopies is the number of full copies in the owner's region: its own and the mirror's.
 const DefaultLocalCopies = 2
 

@@ -18,6 +18,8 @@ type regionModel struct {
 	state wire.RegionState
 	// inactiveRevision is since when the region has not been active.
 	inactiveRevision int64
+	// activeRevision is when the region last became active again.
+	activeRevision int64
 	// resyncRecords were the groups' records when the region last began to resynchronize.
 	resyncRecords map[*groupModel]*wire.GroupRecord
 }
@@ -221,7 +223,9 @@ func (s *simulation) checkFollowers(g *groupModel, previous *wire.GroupRecord) {
 		case follower.Member.Node == record.Owner.Node || record.FindFollower(follower.Member.Node) != follower:
 			s.reportFailure("%s names node %s twice", g.name, follower.Member.Node)
 		case follower.State != wire.FollowerState_FOLLOWER_STATE_COUNTED:
-		case isMirror != slices.Contains(regions, region) || record.FindCountedFollower(follower.Role) != follower:
+		case isMirror != (region == record.Owner.Region) || record.FindCountedFollower(follower.Role) != follower,
+			!isMirror && slices.Contains(regions, region) && !s.mayShareRegion(record, previous, region),
+			follower.Role == wire.Role_ROLE_SPARE && record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember().GetRegion() != region:
 			s.reportFailure("%s has a misplaced or second %s: %s", g.name, follower.Role, describeRecord(record))
 		case !isMirror:
 			regions = append(regions, region)
@@ -234,6 +238,8 @@ func (s *simulation) checkFollowers(g *groupModel, previous *wire.GroupRecord) {
 				if progress, exists := g.getCurrentEpoch().followers[follower.Number]; exists && follower.State == wire.FollowerState_FOLLOWER_STATE_COUNTED {
 					g.getCurrentEpoch().noteConfirmation(progress.end) // The learner's last confirmation may still be on its way.
 				}
+			case before.Role == wire.Role_ROLE_SPARE && follower.Role != before.Role:
+				s.countPath("spare promoted")
 			case before.Role != follower.Role:
 				s.countPath("standby and witness exchange roles")
 			case before.IsFullWitness != follower.IsFullWitness:
@@ -323,6 +329,7 @@ func (s *simulation) observeRegion(index int, state wire.RegionState, revision i
 	case state == wire.RegionState_REGION_STATE_ACTIVE && r.state == wire.RegionState_REGION_STATE_FAILED:
 		s.reportFailure("region %s went from failed to active without resynchronizing", regionNames[index])
 	case state == wire.RegionState_REGION_STATE_ACTIVE:
+		r.activeRevision = revision
 		for _, g := range s.groups {
 			s.checkResynchronized(g, index)
 		}
@@ -359,4 +366,26 @@ func (s *simulation) checkResynchronized(g *groupModel, region int) {
 	if replica := n.instance.getReplica(g); !isComplete(n) && !hasCompleteCandidate {
 		s.reportFailure("region %s is active, and its standby of %s is in epoch %d with ranges %v", regionNames[region], e, replica.Record.GetEpoch(), replica.Ranges)
 	}
+}
+
+// mayShareRegion reports whether record may count two followers in region: previous did so, or the
+// third region has been inactive at some time since previous was committed.
+func (s *simulation) mayShareRegion(record, previous *wire.GroupRecord, region string) bool {
+	if countCountedFollowers(record, region) > 2 {
+		return false
+	}
+	s.countPath("two followers share a region")
+	isThird := func(name string) bool { return name != record.Owner.Region && name != region }
+	third := s.quorum.regions[slices.IndexFunc(regionNames, isThird)]
+	wasInactive := third.state != wire.RegionState_REGION_STATE_ACTIVE || third.activeRevision > previous.GetRevision()
+	return wasInactive || previous.GetOwner().GetRegion() != region && countCountedFollowers(previous, region) == 2
+}
+
+func countCountedFollowers(record *wire.GroupRecord, region string) (count int) {
+	for _, follower := range record.GetFollowers() {
+		if follower.Member.Region == region && follower.State == wire.FollowerState_FOLLOWER_STATE_COUNTED {
+			count++
+		}
+	}
+	return count
 }

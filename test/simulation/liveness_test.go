@@ -158,6 +158,8 @@ func (s *simulation) checkRecordSettled(record *wire.GroupRecord) error {
 		return errors.New("names a draining node")
 	case len(record.Followers) != expectedCount:
 		return errors.New("lacks a follower")
+	case slices.ContainsFunc(regionNames, func(region string) bool { return countCountedFollowers(record, region) > 1 }):
+		return errors.New("has two followers in one region")
 	case record.TargetRegion != "" || record.VacatedNode != "":
 		return errors.New("has not finished its move")
 	case record.NeedsFence():

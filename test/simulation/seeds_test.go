@@ -40,6 +40,7 @@ var requiredPaths = []string{
 	"forced promotion voided a guarantee", "fetch", "backfill transferred data", "hole closed", "witness released",
 	"fork confirmed on the lease session", "offered tail stored",
 	"is_full_witness becomes true", "is_full_witness becomes false", "full witness promoted",
+	"two followers share a region",
 	"standby and witness exchange roles", "follower becomes FOLLOWER_STATE_RETIRED", "follower becomes FOLLOWER_STATE_COUNTED", "resynchronization checked",
 	"ambiguous transaction committed", "stale coordinator committed", "transaction conflict", "leader change",
 	"power loss inside a disk operation", "store failure", "disk restored", "new store ID", "write refused for lack of space",

@@ -39,6 +39,22 @@ func (b *Batch) FindCopyNode(request Request) string {
 	})
 }
 
+// FindNodeBeside is FindNode without the node called name. It prefers another failure domain.
+func (b *Batch) FindNodeBeside(name string, request Request) string {
+	other := b.candidates[name].record
+	isSeparate := func(n *candidate) bool { return !n.record.SharesFailureDomain(other) }
+	for _, isAccepted := range [...]func(*candidate) bool{
+		func(n *candidate) bool { return isSeparate(n) && b.isWithinFillLimit(n, request) },
+		isSeparate,
+		func(n *candidate) bool { return n.record.Name != name },
+	} {
+		if found := b.findCheapestNode(request, isAccepted); found != "" {
+			return found
+		}
+	}
+	return ""
+}
+
 // findSpareNode is FindNode among the nodes with room.
 func (b *Batch) findSpareNode(request Request) string {
 	return b.findCheapestNode(request, func(n *candidate) bool { return b.isWithinFillLimit(n, request) })
@@ -53,9 +69,11 @@ func (b *Batch) IsEligible(name string, request Request) bool {
 	entry := request.Record.FindFollower(name)
 	if request.Role == wire.Role_ROLE_MIRROR {
 		isVacated := name == request.Record.GetVacatedNode()
-		// After a failover, the retired interim standby is in the owner's region, and its log is no remote copy.
-		isRetiredInterim := entry.GetAwaitedNode() != "" && entry.State == wire.FollowerState_FOLLOWER_STATE_RETIRED
-		return !isVacated && (entry == nil || isRetiredInterim) && b.canMirror(n, b.candidates[request.Owner])
+		// After a failover, a retired interim standby or witness is in the owner's region, and its log
+		// is no remote copy.
+		hasOnlyLog := entry.GetAwaitedNode() != "" || entry.GetLoadRole() == wire.Role_ROLE_WITNESS
+		isRetiredLog := hasOnlyLog && entry.State == wire.FollowerState_FOLLOWER_STATE_RETIRED
+		return !isVacated && (entry == nil || isRetiredLog) && b.canMirror(n, b.candidates[request.Owner])
 	}
 	isUnused := entry == nil || entry.State == wire.FollowerState_FOLLOWER_STATE_RETIRED
 	return isUnused && (!n.Status.IsFull || request.Role == wire.Role_ROLE_WITNESS)

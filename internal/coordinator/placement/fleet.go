@@ -14,7 +14,7 @@ import (
 
 // RoleOwner extends wire.Role, so that an array of RoleCount elements has one for each role.
 const (
-	RoleOwner = wire.Role_ROLE_MIRROR + 1
+	RoleOwner = wire.Role_ROLE_SPARE + 1
 	RoleCount = RoleOwner + 1
 )
 

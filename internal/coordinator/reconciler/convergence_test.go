@@ -40,7 +40,7 @@ func (f *fixture) applyRandomChange(random *rand.Rand) {
 
 // checkTransaction returns an error if the change from previous to next violates a rule of
 // membership.
-func checkTransaction(previous, next replicaset.Set) error {
+func checkTransaction(previous, next replicaset.Set, isRegionDown bool) error {
 	for _, before := range previous.Replicas {
 		after := next.FindByNode(before.Node)
 		if after == nil && !before.IsLost && (before.IsAuthoritative() || before.IsRepairSource) {
@@ -54,7 +54,7 @@ func checkTransaction(previous, next replicaset.Set) error {
 	for index, a := range next.Replicas {
 		for _, b := range next.Replicas[:index] {
 			isActive := a.Status == b.Status && (a.Status == replicaset.Counted || a.Status == replicaset.Learner)
-			if a.Node == b.Node || isActive && (a.Role == b.Role || a.Region == b.Region) {
+			if a.Node == b.Node || isActive && (a.Role == b.Role || a.Region == b.Region && !isRegionDown) {
 				return fmt.Errorf("the replicas on nodes %s and %s share a role or a region", a.Node, b.Node)
 			}
 		}
@@ -79,7 +79,7 @@ func TestRandomChangesAreSafeAndConverge(t *testing.T) {
 			previous := f.Replicas
 			_, _, actions := f.runPlan()
 			history = append(history, describeActions(actions))
-			if err := checkTransaction(previous, f.Replicas); err != nil {
+			if err := checkTransaction(previous, f.Replicas, len(f.ListActiveRegions()) < 2); err != nil {
 				t.Fatalf("seed=%d: %v after the plans %q", seed, err, history)
 			}
 			if planIndex >= changeCount && len(actions) == 0 {

@@ -8,14 +8,14 @@ import "github.com/epochvol/epochvol/internal/replicaset"
 // all leases, so a remote replica retires in one step.
 func SelectFailoverActions(group *Group, cluster ClusterView, formerOwnerNode string) (actions []replicaset.Action) {
 	p := &planner{Group: group, cluster: cluster}
+	witness := p.findFailoverWitness()
 	for _, r := range group.Replicas.Replicas {
 		action := replicaset.Action{Kind: replicaset.Retire, Assignment: r.Assignment}
 		isTailMirror := r.Role == replicaset.Mirror && r.Content == replicaset.LogOnly && !r.IsAuthoritative()
-		isCountedRemote := r.Role != replicaset.Mirror && r.Status == replicaset.Counted && !r.IsLost
 		switch {
 		case r.Node == group.Owner.Node || isTailMirror:
 			action.Kind = replicaset.Remove
-		case isCountedRemote && r.Region != group.Owner.Region:
+		case witness != nil && r.Node == witness.Node:
 			action.Kind, action.Assignment = replicaset.Reassign, *p.createAssignment(r.Node, replicaset.Witness)
 		}
 		actions = append(actions, action)
@@ -25,6 +25,16 @@ func SelectFailoverActions(group *Group, cluster ClusterView, formerOwnerNode st
 		actions = append(actions, replicaset.Action{Kind: replicaset.AddCounted, Assignment: *standby})
 	}
 	return actions
+}
+
+// findFailoverWitness returns one counted follower outside the new owner's region, or nil.
+func (p *planner) findFailoverWitness() *replicaset.Replica {
+	for _, role := range [...]replicaset.Role{replicaset.Standby, replicaset.Witness, replicaset.Spare} {
+		if r := p.Replicas.FindByRole(role, replicaset.Counted); r != nil && !r.IsLost && r.Region != p.Owner.Region {
+			return r
+		}
+	}
+	return nil
 }
 
 // ComputeEpochTarget returns the target of an epoch that no owner has reported on yet.
@@ -37,9 +47,10 @@ func ComputeEpochTarget(group *Group, cluster ClusterView) Target {
 	}
 	remote.suspended = p.findSuspendedStandby(remote)
 	p.fillRemoteSlots(&remote)
+	p.fillSharedWitness(&remote)
 	mirror := p.getPresentSlot(replicaset.Mirror)
 	p.fillMirrorSlot(&mirror)
-	target := Target{Slots: []Slot{remote.standby, remote.witness, mirror}}
+	target := Target{Slots: []Slot{remote.standby, remote.witness, p.getPresentSlot(replicaset.Spare), mirror}}
 	for _, replica := range group.Replicas.Replicas {
 		target.RetainedNodes = append(target.RetainedNodes, replica.Node)
 	}

@@ -37,7 +37,7 @@ func newFixture() *fixture {
 	}
 	f.Group = Group{Owner: f.nodes["east-1"].Member, IsServing: true, HasLowLag: true, IsMeasured: true}
 	f.Policy = Policy{
-		HasMirror: true, MirrorContent: replicaset.Full, MirrorCopyRegion: "east",
+		HasMirror: true, MirrorContent: replicaset.Full, MirrorCopyRegion: "east", MayShareRegion: true,
 		NodeTimeout: 30 * time.Second, RebuildDelay: 10 * time.Minute,
 	}
 	f.addReplica("west-1", replicaset.Standby, replicaset.Counted, replicaset.Full)
@@ -230,4 +230,16 @@ func (f *fixture) CanMirror(name string) bool {
 
 func (f *fixture) CanStoreCopy(name string, _ replicaset.Role) bool {
 	return !f.lacksSpace[name] && f.nodes[name].isUp() && !f.nodes[name].IsLeaving
+}
+
+func (f *fixture) ListActiveRegions() []string {
+	return slices.DeleteFunc(slices.Clone(f.remoteRegions), func(region string) bool {
+		return f.nodes[region+"-1"].RegionState != RegionActive
+	})
+}
+
+func (f *fixture) FindWitnessBeside(other string) string {
+	return findName(f.nodes[other].Region, func(name string) bool {
+		return name != other && f.IsEligible(name, replicaset.Witness)
+	})
 }

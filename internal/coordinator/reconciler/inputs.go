@@ -28,6 +28,8 @@ type Policy struct {
 	MirrorCopyRegion string
 	// WitnessContent is Full for a group with two remote copies.
 	WitnessContent replicaset.Content
+	// MayShareRegion permits two remote followers in one region. Earlier formats cannot record that.
+	MayShareRegion bool
 	// MoveRegion is the region that a planned move leads to, or empty.
 	MoveRegion string
 	// StandbyRegion is the region that the operator has chosen for the standby, or empty.
@@ -154,6 +156,9 @@ func (n Node) isUp() bool { return n.State >= NodeImpaired }
 
 func (n Node) isTimedOut() bool { return n.State <= NodeTimedOut }
 
+// isSilent reports whether the node has been down for WitnessTimeout.
+func (n Node) isSilent() bool { return !n.isUp() && n.Downtime >= WitnessTimeout }
+
 // isAvailable reports whether the node may take replicas.
 func (n Node) isAvailable() bool {
 	return n.State == NodeHealthy && !n.IsDraining && n.RegionState != RegionFailed
@@ -169,6 +174,8 @@ type ClusterView interface {
 	GetNode(name string) Node
 	CountNodes(region string) int
 	HasNode(region string, isMatch func(Node) bool) bool
+	// ListActiveRegions includes the owner's region if that is active.
+	ListActiveRegions() []string
 	// ListRemoteRegions returns the regions that may have the group's remote followers, best first.
 	ListRemoteRegions() []string
 	// GetOwnerContactAge returns the time since the named node, which is up, had contact with the
@@ -181,6 +188,9 @@ type ClusterView interface {
 
 	// FindNode prefers a node with free space for role, but accepts any eligible one.
 	FindNode(region string, role replicaset.Role) string
+	// FindWitnessBeside returns another node of the named node's region for a witness or a spare.
+	// It prefers another failure domain.
+	FindWitnessBeside(name string) string
 	// FindCopyNode accepts only a node with free space for a standby.
 	FindCopyNode(region string) string
 	// FindMirrorDestination accepts only a node with free space for a mirror.

@@ -8,7 +8,7 @@ import (
 
 // remoteTarget is the part of a target outside the owner's region.
 type remoteTarget struct {
-	standby, witness Slot
+	standby, witness, spare Slot
 	// suspended is the absent standby that the vacant standby slot is reserved for, or nil.
 	suspended *replicaset.Replica
 }
@@ -28,12 +28,13 @@ func (t remoteTarget) getListedStandby() *replicaset.Assignment {
 	return t.standby.Holder
 }
 
-// isStandbyRegion accepts every region but the witness's while the standby slot is vacant.
-func (t remoteTarget) isStandbyRegion(region string) bool {
+// isStandbyRegion accepts every region but the witness's while the standby slot is vacant, and that
+// one too if it is the only remote region.
+func (p *planner) isStandbyRegion(t remoteTarget, region string) bool {
 	if t.standby.Holder != nil {
 		return t.standby.Holder.Region == region
 	}
-	return t.witness.Holder == nil || t.witness.Holder.Region != region
+	return t.witness.Holder == nil || t.witness.Holder.Region != region || p.isOnlyRemoteRegion(region)
 }
 
 // computeRemoteTarget decides which of the present followers stay, then the standby's region, then
@@ -43,11 +44,14 @@ func (p *planner) computeRemoteTarget() remoteTarget {
 	target.standby = p.chooseStandbyNode(target)
 	wasVacant := target.standby.Holder == nil
 	p.fillRemoteSlots(&target)
+	p.separateWitness(&target)
 	// A newly filled slot has no use for the interim standby of the suspended one.
 	if target.standby.Replacement == nil || wasVacant && target.standby.Holder != nil {
 		target.standby.Replacement = p.findReturningCopy(target)
 	}
+	p.fillSharedWitness(&target)
 	target.witness.Holder = p.chooseWitnessCopy(target)
+	target.spare.Holder = p.chooseSpare(target)
 	return target
 }
 
@@ -59,14 +63,18 @@ func (p *planner) isRemoteTargetFinal(t remoteTarget) bool {
 	if p.Policy.WitnessContent == replicaset.Full && !isWitnessCopyFinal {
 		return false
 	}
-	isRegionFinal := p.Policy.MoveRegion == "" && t.witness.Holder.Region != p.Policy.StandbyRegion
+	witnessRegion := t.witness.Holder.Region
+	isRegionFinal := p.Policy.MoveRegion == "" && witnessRegion != p.Policy.StandbyRegion &&
+		witnessRegion != t.standby.Holder.Region
 	return isRegionFinal && t.standby.Holder.ReplacedNode == "" && p.findReplica(t.standby.Holder).IsCaughtUp()
 }
 
 // selectIncumbents returns the present standby and witness, as far as they can be counted.
 func (p *planner) selectIncumbents() (t remoteTarget) {
 	witness := p.Replicas.FindByRole(replicaset.Witness, replicaset.Counted)
-	if witness != nil && !p.mustReleaseWitness(witness) {
+	if spare := p.findSpareToPromote(witness); spare != nil {
+		t.witness.Holder = p.createAssignment(spare.Node, replicaset.Witness)
+	} else if witness != nil && !p.mustReleaseWitness(witness) {
 		t.witness.Holder = p.createAssignment(witness.Node, replicaset.Witness)
 	}
 	switch standby := p.Replicas.FindByRole(replicaset.Standby, replicaset.Counted); {
@@ -100,7 +108,7 @@ func (p *planner) isBlockingPromotion(standby *replicaset.Replica) bool {
 	node := p.cluster.GetNode(standby.Node)
 	mirror := p.Replicas.FindByRole(replicaset.Mirror, replicaset.Counted)
 	blocksMirror := mirror.GetProgress().IsComplete && (node.RegionState == RegionFailed || node.isTimedOut())
-	blocksWitness := p.hasCompleteWitness() && !node.isUp() && node.Downtime >= WitnessTimeout
+	blocksWitness := (p.hasCompleteWitness() || p.isOnlyRemoteRegion(node.Region)) && node.isSilent()
 	if !blocksMirror && !blocksWitness || p.needsRebuild(node) {
 		return false
 	}
@@ -131,7 +139,7 @@ func (p *planner) findSuspendedStandby(t remoteTarget) *replicaset.Replica {
 	}
 	return p.Replicas.FindLast(func(r *replicaset.Replica) bool {
 		hasCopy := r.Role == replicaset.Standby && r.Content == replicaset.Full && !r.IsLost
-		isRegionFree := r.Region != p.Owner.Region && t.isStandbyRegion(r.Region)
+		isRegionFree := r.Region != p.Owner.Region && p.isStandbyRegion(t, r.Region)
 		return hasCopy && isRegionFree && !p.needsRebuild(p.cluster.GetNode(r.Node))
 	})
 }
@@ -160,6 +168,11 @@ func (p *planner) chooseRemoteFollower(
 	for _, region := range p.cluster.ListRemoteRegions() {
 		switch {
 		case other != nil && other.Region == region:
+			if role == replicaset.Standby && suspended == nil && p.canAddStandbyBeside(other) {
+				if name := p.findRemoteNode(region, role); name != other.Node {
+					return p.createAssignment(name, role)
+				}
+			}
 		case canWait && role == replicaset.Standby && p.lacksSpaceForRebuild(region):
 		case canWait && p.isAwaitingNewStore(region):
 		default:

@@ -66,7 +66,7 @@ func (p *planner) canWitnessTakeLog() bool {
 // it is unusable or unneeded.
 func (p *planner) continueLearner(t remoteTarget) *replicaset.Assignment {
 	learner := p.Replicas.FindByRole(replicaset.Standby, replicaset.Learner)
-	if learner == nil || !t.isStandbyRegion(learner.Region) {
+	if learner == nil || !p.isStandbyRegion(t, learner.Region) {
 		return nil
 	}
 	node, standby := p.getNode(&learner.Assignment), p.findReplica(t.standby.Holder)
@@ -161,7 +161,7 @@ func (p *planner) findReturningCopy(t remoteTarget) *replicaset.Assignment {
 	if reference == nil || reference.Status != replicaset.Retired || t.standby.findAssignment(reference.Node) != nil {
 		return nil
 	}
-	if reference.Region == p.Owner.Region || !t.isStandbyRegion(reference.Region) {
+	if reference.Region == p.Owner.Region || !p.isStandbyRegion(t, reference.Region) {
 		return nil
 	}
 	return p.createAssignment(reference.Node, replicaset.Standby)

@@ -89,10 +89,13 @@ func (p *planner) isUnreachable(replica *replicaset.Replica) bool {
 // now, or nil.
 func (p *planner) chooseStandbyInWitnessRegion(t remoteTarget) *replicaset.Assignment {
 	witness, node := p.findReplica(t.witness.Holder), p.getNode(t.witness.Holder)
-	if !node.isUp() || node.RegionState != RegionActive || node.IsFull {
+	if witness == nil || !node.isUp() || node.RegionState != RegionActive || node.IsFull {
 		return nil
 	}
 	isOverdue := p.IsStandbyOverdue && !p.canRebuildInRegion(t) && !p.isMirrorCopyUrgent()
+	if !isOverdue && p.getNode(t.getListedStandby()).Region == node.Region {
+		return nil
+	}
 	if !isOverdue && p.Policy.MoveRegion != node.Region && !p.canRevertMove(t) && !p.canReturnStandby(t) {
 		return nil
 	}

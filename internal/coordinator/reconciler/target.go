@@ -55,7 +55,7 @@ func ComputeTarget(group *Group, cluster ClusterView) Target {
 	remote := p.computeRemoteTarget()
 	mirror := p.computeMirrorSlot()
 	return Target{
-		Slots:          []Slot{remote.standby, remote.witness, mirror},
+		Slots:          []Slot{remote.standby, remote.witness, remote.spare, mirror},
 		SuspendedNode:  remote.getSuspendedNode(),
 		RetainedNodes:  append(p.listReusableMirrors(mirror), p.listReusableWitnessCopies(remote)...),
 		BlockedReasons: p.blockedReasons,

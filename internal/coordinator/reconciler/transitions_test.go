@@ -116,11 +116,11 @@ func TestStandbyRegionTransitions(t *testing.T) {
 		{"abandoned move", func(f *fixture) {
 			f.Policy.MoveRegion, f.getReplica("north-1").Progress.IsComplete = "west", true
 			f.failRegion("west")
-		}, []string{"reassign north-1 standby, suspend west-1"}},
+		}, []string{"reassign north-1 standby, add-counted north-2 witness, suspend west-1"}},
 		{"overdue while the mirror receives the second copy", func(f *fixture) {
 			f.failRegion("west")
 			f.IsStandbyOverdue, f.IsDegraded, f.getReplica("east-2").Progress.IsComplete = true, true, false
-		}, []string{"wait"}},
+		}, []string{"add-counted north-2 spare"}},
 		{"chosen region", func(f *fixture) { f.Policy.StandbyRegion = "north" }, []string{exchange, "steady"}},
 		{"chosen region awaits the substitute's copy", func(f *fixture) {
 			f.Policy.StandbyRegion, f.getReplica("west-1").Progress.IsComplete = "north", false
@@ -185,9 +185,9 @@ func TestWitnessTransitions(t *testing.T) {
 		{"only grantor is cut off", func(f *fixture) {
 			f.failRegion("west")
 			f.isCutOff["north-1"], f.IsServing, f.EpochAge = true, false, time.Minute
-		}, []string{replacement}},
+		}, []string{"add-counted north-2 witness, add-counted north-3 spare, stop-counting north-1"}},
 		{"failed region", func(f *fixture) { f.failRegion("north") }, []string{
-			"stop-counting north-1", "retire north-1, floor", "remove north-1", "wait",
+			"add-counted west-2 witness, stop-counting north-1", "retire north-1, floor", "remove north-1", "wait",
 		}},
 		{"failed region of four", func(f *fixture) {
 			f.failRegion("north")
@@ -272,7 +272,7 @@ func TestMirrorTransitions(t *testing.T) {
 			retireMirror(f)
 			f.stopNode("east-2", NodeDown)
 			f.failRegion("west")
-		}, []string{"reassign east-3 full-mirror"}},
+		}, []string{"add-counted north-2 spare, reassign east-3 full-mirror"}},
 		{"lost store", func(f *fixture) { f.replaceDisk("east-2") }, []string{
 			"remove east-2, add-counted east-2 full-mirror", "steady",
 		}},
@@ -360,4 +360,61 @@ func TestLearnerIsRetiredWhenTheStandbyChangesRegion(t *testing.T) {
 	if actual := f.describePlan(); actual != expected {
 		t.Errorf("the plan is %q, expected %q", actual, expected)
 	}
+}
+
+func TestSharedRegionTransitions(t *testing.T) {
+	t.Parallel()
+	shareRegion := func(f *fixture) {
+		f.failRegion("north")
+		f.Replicas = f.Replicas.ApplyActions(replicaset.Action{
+			Kind: replicaset.Remove, Assignment: f.getReplica("north-1").Assignment,
+		})
+		f.addReplica("west-2", replicaset.Witness, replicaset.Counted, replicaset.LogOnly)
+		f.reportProgress()
+	}
+	addSpare := func(f *fixture) {
+		f.failRegion("west")
+		f.getReplica("west-1").Status = replicaset.Retired
+		f.addReplica("north-2", replicaset.Spare, replicaset.Counted, replicaset.LogOnly)
+		f.reportProgress()
+	}
+	restoreRegion := func(f *fixture, region string) {
+		for _, name := range listNodeNames(region) {
+			f.nodes[name].State, f.nodes[name].RegionState = NodeHealthy, RegionResyncing
+		}
+	}
+	runTransitionTests(t, []transitionTest{
+		{"earlier format", func(f *fixture) {
+			f.Policy.MayShareRegion = false
+			f.failRegion("north")
+		}, []string{"stop-counting north-1"}},
+		{"silent standby", func(f *fixture) {
+			shareRegion(f)
+			f.stopNode("west-1", NodeDown)
+		}, []string{"add-counted west-3 spare, suspend west-1", "retire west-1, floor", "wait"}},
+		{"silent witness", func(f *fixture) {
+			shareRegion(f)
+			f.stopNode("west-2", NodeDown)
+		}, []string{"add-counted west-3 witness, stop-counting west-2"}},
+		{"return of the witness's region", func(f *fixture) {
+			shareRegion(f)
+			restoreRegion(f, "north")
+		}, []string{"add-counted north-1 witness, stop-counting west-2"}},
+		{"silent witness beside a spare", func(f *fixture) {
+			addSpare(f)
+			f.stopNode("north-1", NodeDown)
+		}, []string{"reassign north-2 witness, add-counted north-3 spare, stop-counting north-1"}},
+		{"silent spare", func(f *fixture) {
+			addSpare(f)
+			f.stopNode("north-2", NodeDown)
+		}, []string{"add-counted north-3 spare, stop-counting north-2"}},
+		{"overdue standby", func(f *fixture) {
+			addSpare(f)
+			f.IsStandbyOverdue = true
+		}, []string{"reassign north-1 standby, reassign north-2 witness"}},
+		{"return of the standby's region", func(f *fixture) {
+			addSpare(f)
+			restoreRegion(f, "west")
+		}, []string{"add-counted west-1 standby, stop-counting north-2"}},
+	})
 }

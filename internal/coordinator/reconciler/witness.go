@@ -21,6 +21,10 @@ func (p *planner) mustReleaseWitness(witness *replicaset.Replica) bool {
 	isFallback := witness.Progress.IsComplete && p.IsStandbyUnproven && node.isUp()
 	needsReplacement := node.IsLeaving && !isFallback || p.isWitnessCutOff(node)
 	if !node.isUp() {
+		standby := p.getCountedNode(replicaset.Standby)
+		if node.isSilent() && standby.isUp() && standby.Region == node.Region {
+			return true // It would block a takeover, and no region's failure can need its seal.
+		}
 		if witness.Progress.IsReleased && (node.RegionState == RegionFailed || node.Downtime >= WitnessTimeout) {
 			return true
 		}
@@ -61,7 +65,8 @@ func (p *planner) chooseWitnessCopy(t remoteTarget) *replicaset.Assignment {
 	switch witness := p.findReplica(holder); {
 	case p.Policy.WitnessContent != replicaset.Full || !node.isUp():
 	case holder.Content != replicaset.Full:
-		if name := p.chooseWitnessCopyNode(t); name != "" && !p.cluster.GetNode(name).IsLeaving {
+		if name := p.chooseWitnessCopyNode(t); name != "" && !p.cluster.GetNode(name).IsLeaving &&
+			t.standby.findAssignment(name) == nil {
 			holder = p.createAssignment(name, replicaset.Witness)
 			holder.Content = replicaset.Full
 		}
@@ -83,7 +88,7 @@ func (p *planner) chooseWitnessCopyNode(t remoteTarget) string {
 	// The owner needs the standby's lease and confirmations while the witness changes.
 	canChangeWitness := p.IsServing && p.findReplica(t.standby.Holder).GetProgress().IsCurrent
 	former := p.Replicas.FindLast(func(r *replicaset.Replica) bool {
-		isOtherCopy := r.Node != witness.Node && r.IsPermanentRemoteCopy()
+		isOtherCopy := r.Node != witness.Node && t.standby.findAssignment(r.Node) == nil && r.IsPermanentRemoteCopy()
 		return isOtherCopy && r.Region == witness.Region && !p.cluster.GetNode(r.Node).IsLeaving
 	})
 	if former != nil {
@@ -124,12 +129,14 @@ func (p *planner) hasCompleteWitness() bool {
 
 // listReusableWitnessCopies returns the nodes whose copy may save the witness a full one.
 func (p *planner) listReusableWitnessCopies(t remoteTarget) (names []string) {
-	if p.Policy.WitnessContent != replicaset.Full || p.hasCompleteWitness() {
+	standbyRegion := p.getNode(t.getListedStandby()).Region
+	sharesRegion := t.witness.Holder != nil && t.witness.Holder.Region == standbyRegion
+	if p.Policy.WitnessContent != replicaset.Full || p.hasCompleteWitness() && !sharesRegion {
 		return nil
 	}
-	standbyRegion := p.getNode(t.getListedStandby()).Region
 	for _, r := range p.Replicas.Replicas {
-		isInWitnessRegion := r.Region != p.Owner.Region && r.Region != standbyRegion
+		isInWitnessRegion := r.Region != p.Owner.Region &&
+			(r.Region != standbyRegion || sharesRegion && !p.hasCompleteWitness())
 		if isInWitnessRegion && r.IsPermanentRemoteCopy() && !p.cluster.GetNode(r.Node).IsEvictingWitnesses {
 			names = append(names, r.Node)
 		}

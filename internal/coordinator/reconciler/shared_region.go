@@ -1,0 +1,103 @@
+package reconciler
+
+import (
+	"slices"
+
+	"github.com/epochvol/epochvol/internal/replicaset"
+)
+
+// While only one remote region is up, a group has two followers there, so that the owner keeps its
+// lease through the loss of either: the standby and the witness, or, while the standby is absent,
+// the witness and a spare. journal/replica-policy.md gives the reasons.
+
+// isOnlyRemoteRegion reports whether no remote region other than region is active.
+func (p *planner) isOnlyRemoteRegion(region string) bool {
+	return p.Policy.MayShareRegion && !slices.ContainsFunc(p.cluster.ListActiveRegions(), func(other string) bool {
+		return other != region && other != p.Owner.Region
+	})
+}
+
+// canAddStandbyBeside reports whether a new standby may start in the region of witness.
+func (p *planner) canAddStandbyBeside(witness *replicaset.Assignment) bool {
+	region := witness.Region
+	return p.isOnlyRemoteRegion(region) && !p.isAwaitingNewStore(region) && p.cluster.FindCopyNode(region) != "" &&
+		!p.hasOtherRemoteNode(region)
+}
+
+// hasOtherRemoteNode reports whether a remote region other than region has an available node.
+func (p *planner) hasOtherRemoteNode(region string) bool {
+	return slices.ContainsFunc(p.cluster.ListRemoteRegions(), func(other string) bool {
+		return other != region && p.hasAvailableNode(other)
+	})
+}
+
+// fillSharedWitness gives a vacant witness slot a node in the standby's region.
+func (p *planner) fillSharedWitness(t *remoteTarget) {
+	standby := t.standby.Holder
+	if t.witness.Holder == nil && standby != nil && p.isOnlyRemoteRegion(standby.Region) && !p.needsStandbyNode(*t) {
+		t.witness.Holder = p.createAssignmentBeside(*t, standby, replicaset.Witness)
+	}
+}
+
+// needsStandbyNode reports whether the standby is leaving its node, and has no destination yet.
+func (p *planner) needsStandbyNode(t remoteTarget) bool {
+	node := p.getNode(t.standby.Holder)
+	return node.IsLeaving && node.isUp() && t.standby.Replacement == nil
+}
+
+// createAssignmentBeside returns role on a node in the region of other that t does not use, or nil.
+// It prefers the present spare, which already grants leases.
+func (p *planner) createAssignmentBeside(
+	t remoteTarget, other *replicaset.Assignment, role replicaset.Role,
+) *replicaset.Assignment {
+	spare := p.getCountedNode(replicaset.Spare)
+	isUnassigned := spare.Node != other.Node && t.standby.findAssignment(spare.Node) == nil
+	if spare.Region == other.Region && isUnassigned && !spare.isSilent() && !spare.IsLeaving {
+		return p.createAssignment(spare.Node, role)
+	}
+	name := p.cluster.FindWitnessBeside(other.Node)
+	if t.standby.findAssignment(name) != nil || name == t.getSuspendedNode() {
+		return nil
+	}
+	return p.createAssignment(name, role)
+}
+
+// separateWitness moves the witness out of the standby's region once another region has a node for
+// it. Until then the witness gives its node to a standby that has no other destination.
+func (p *planner) separateWitness(t *remoteTarget) {
+	standby, witness := t.getListedStandby(), t.witness.Holder
+	if standby == nil || witness == nil || standby.Region != witness.Region {
+		return
+	}
+	if moved := p.chooseRemoteFollower(replicaset.Witness, standby, nil); moved != nil {
+		t.witness.Holder = moved
+	} else if p.needsStandbyNode(*t) && p.cluster.CanStoreCopy(witness.Node, replicaset.Standby) {
+		t.witness.Holder = nil
+	}
+}
+
+// findSpareToPromote returns the spare if it should replace witness, which may be nil.
+// Otherwise it returns nil.
+func (p *planner) findSpareToPromote(witness *replicaset.Replica) *replicaset.Replica {
+	spare := p.Replicas.FindByRole(replicaset.Spare, replicaset.Counted)
+	if spare == nil || witness == nil {
+		return spare
+	}
+	node, spareNode := p.cluster.GetNode(witness.Node), p.cluster.GetNode(spare.Node)
+	if spareNode.isUp() && (node.isSilent() || node.IsLeaving && !spareNode.IsLeaving) {
+		return spare
+	}
+	return nil
+}
+
+// chooseSpare returns the holder of the spare's slot, or nil.
+func (p *planner) chooseSpare(t remoteTarget) *replicaset.Assignment {
+	witness := t.witness.Holder
+	if witness == nil || !p.isOnlyRemoteRegion(witness.Region) {
+		return nil
+	}
+	if standby := p.getNode(t.standby.Holder); standby.isUp() || standby.Region == witness.Region {
+		return nil
+	}
+	return p.createAssignmentBeside(t, witness, replicaset.Spare)
+}
