@@ -130,7 +130,9 @@ func (v *clusterView) CanMirror(name string) bool {
 func (v *clusterView) CanStoreCopy(name string, role wire.Role) bool {
 	switch role {
 	case replicaset.Mirror:
-		return v.coordinator.canStoreMirrorCopy(v.coordinator.nodes[name], v.edit.record, v.now)
+		n := v.coordinator.nodes[name]
+		return v.batch.PermitsMirror(v.getOwner().record, n.record) &&
+			v.coordinator.canStoreMirrorCopy(n, v.edit.record, v.now)
 	case replicaset.Witness:
 		return v.batch.CanStoreFurtherCopy(name, v.edit.record)
 	}

@@ -17,8 +17,13 @@ func (c *Coordinator) resolveFailureDomain(record *wire.NodeRecord) string {
 	return c.options.Cluster.GetFailureDomain(settings)
 }
 
-// listFailureDomainWarnings names each region that has several nodes in one failure domain.
+// listFailureDomainWarnings names each region that has several nodes in one failure domain,
+// and counts the volumes of other regions whose mirror shares its owner's domain.
 func (c *Coordinator) listFailureDomainWarnings() (warnings []string) {
+	if count := c.countVolumesInOneDomain(); count > 0 {
+		warnings = append(warnings, fmt.Sprintf("volumes whose owner and mirror share a failure domain: %d. "+
+			"Each mirror moves once a node of another domain is up and has room", count))
+	}
 	for _, r := range c.regionList {
 		if len(r.nodes) > 1 && !c.fleet.HasSeveralDomains(r.name) {
 			warnings = append(warnings, fmt.Sprintf(
@@ -28,4 +33,21 @@ func (c *Coordinator) listFailureDomainWarnings() (warnings []string) {
 		}
 	}
 	return warnings
+}
+
+func (c *Coordinator) countVolumesInOneDomain() (volumeCount int) {
+	for _, r := range c.regionList {
+		if !c.fleet.HasSeveralDomains(r.name) {
+			continue
+		}
+		for _, owner := range r.nodes {
+			for _, g := range owner.ownedGroups {
+				mirror := c.findStore(g.record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember())
+				if mirror != nil && mirror.record.SharesFailureDomain(owner.record) {
+					volumeCount += len(g.record.Volumes)
+				}
+			}
+		}
+	}
+	return volumeCount
 }

@@ -91,3 +91,29 @@ func TestMirrorsLeaveTheirOwnersFailureDomain(t *testing.T) {
 		m.expectNoChange()
 	}
 }
+
+func TestMirrorsShareTheOwnersHostOnlyWhileTheOtherHostIsDown(t *testing.T) {
+	t.Parallel()
+	const volumeCount = 120
+	m := newFleetModel(t, 6, assignHosts(2))
+	m.createVolumes("east", make([]placement.Load, volumeCount))
+	m.runFor(10 * time.Second)
+	setDownTime := func(downTime time.Duration) {
+		for index, n := range m.listNodes("east") {
+			if index%2 == 0 {
+				n.downTime = downTime
+			}
+		}
+	}
+	setDownTime(m.now)
+	m.runFor(15 * time.Second)
+	m.expectMirrors(volumeCount, 0)
+	warnings, expected := m.coordinator.getSummary().response.Warnings, "share a failure domain: 120"
+	if !slices.ContainsFunc(warnings, func(warning string) bool { return strings.Contains(warning, expected) }) {
+		t.Errorf("the warnings are %q, expected %q", warnings, expected)
+	}
+	setDownTime(0)
+	m.runFor(2 * time.Minute)
+	m.expectMirrors(0, volumeCount)
+	m.expectNoChange()
+}

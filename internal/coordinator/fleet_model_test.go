@@ -268,7 +268,7 @@ func (m *fleetModel) applyAssignment(n *modelNode, assignment *wire.Assignment) 
 	n.assignment = assignment
 	if index := slices.IndexFunc(assignment.Nodes, func(r *wire.NodeRecord) bool { return r.Name == n.name }); index >= 0 {
 		for _, region := range m.coordinator.options.Cluster.Regions {
-			for _, name := range wire.ListPartners(assignment.Nodes, assignment.Nodes[index], region) {
+			for _, name := range wire.ListHeartbeatPeers(assignment.Nodes, assignment.Nodes[index], region) {
 				m.startHeartbeats(n, name)
 			}
 		}

@@ -40,8 +40,7 @@ func (c *Coordinator) canStoreMirrorCopy(n *node, record *wire.GroupRecord, now 
 			return false
 		}
 	}
-	owner := c.nodes[record.Owner.Node]
-	if !n.isUp(now) || isLeaving(record, n) || !c.fleet.PermitsMirror(owner.record, n.record) {
+	if !n.isUp(now) || isLeaving(record, n) {
 		return false
 	}
 	assigned := c.sumMirrorCopyBytes(n, now)

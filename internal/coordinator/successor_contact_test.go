@@ -10,16 +10,18 @@ import (
 	"github.com/epochvol/epochvol/internal/replicaset"
 )
 
-// The only other node that is up shares the owner's failure domain, so they exchange no heartbeats.
+// The only other available node shares the owner's failure domain, and is none of its heartbeat peers.
 func TestUnreachableSuccessorThatIsNoPartnerIsRetriedLater(t *testing.T) {
 	t.Parallel()
-	m := newFleetModel(t, 3, func(cluster *config.Cluster) {
+	m := newFleetModel(t, 7, func(cluster *config.Cluster) {
 		for index := range cluster.Nodes {
-			cluster.Nodes[index].FailureDomain = [...]string{"shared", "shared", "other"}[index%3]
+			cluster.Nodes[index].FailureDomain = [...]string{"shared", "other"}[index%7/6]
 		}
 	})
 	nodes, c := m.listNodes("east"), m.coordinator
-	runModelCommand(m, (*Coordinator).DrainNode, &epochvolv1.DrainNodeRequest{Name: nodes[2].name})
+	for _, index := range []int{1, 2, 4, 5, 6} {
+		runModelCommand(m, (*Coordinator).DrainNode, &epochvolv1.DrainNodeRequest{Name: nodes[index].name})
+	}
 	m.createVolumes("east", make([]placement.Load, 1))
 	m.runFor(5 * time.Second)
 	g := c.listGroups()[0]

@@ -96,7 +96,7 @@ func (e *Engine) applyDirectory(nodes []*wire.NodeRecord) {
 		p.sender.flow.SetRegion(e.admission.flow.GetRegion(node.Region))
 		p.raiseIncarnation(node.Incarnation)
 		if _, isKnown := partnersByRegion[node.Region]; !isKnown && own != nil {
-			partnersByRegion[node.Region] = wire.ListPartners(nodes, own, node.Region)
+			partnersByRegion[node.Region] = wire.ListHeartbeatPeers(nodes, own, node.Region)
 		}
 		p.isPartner = slices.Contains(partnersByRegion[node.Region], node.Name)
 	}

@@ -10,6 +10,8 @@ import (
 const (
 	localPartnerCount  = 8
 	remotePartnerCount = 4
+	// domainPeerCount nodes of a node's own failure domain are its mirrors of last resort.
+	domainPeerCount = 2
 )
 
 // SharesFailureDomain reports whether two nodes of one region can fail together.
@@ -36,6 +38,21 @@ func ListPartners(directory []*NodeRecord, own *NodeRecord, region string) (name
 		node := ring[(firstIndex+offset)%len(ring)]
 		if region != own.Region || !own.SharesFailureDomain(node) || !hasOtherDomain && node != own {
 			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// ListHeartbeatPeers is ListPartners, with the next nodes of the failure domain of own. Those become
+// its mirrors if every other domain is down, and a mirror must be in contact with its owner.
+func ListHeartbeatPeers(directory []*NodeRecord, own *NodeRecord, region string) []string {
+	names := ListPartners(directory, own, region)
+	domain := slices.DeleteFunc(slices.Clone(directory), func(node *NodeRecord) bool {
+		return node.Region != own.Region || !own.SharesFailureDomain(node)
+	})
+	for offset := 1; region == own.Region && offset <= min(domainPeerCount, len(domain)-1); offset++ {
+		if name := domain[(slices.Index(domain, own)+offset)%len(domain)].Name; !slices.Contains(names, name) {
+			names = append(names, name)
 		}
 	}
 	return names

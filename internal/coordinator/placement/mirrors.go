@@ -14,15 +14,18 @@ func (f *Fleet) HasSeveralDomains(region string) bool {
 	return slices.ContainsFunc(nodes, func(n *node) bool { return !n.record.SharesFailureDomain(nodes[0].record) })
 }
 
-// PermitsMirror reports whether the failure domains let mirror follow owner. In a region with one
-// domain they do, since a mirror there still covers the loss of a disk or a process.
-func (f *Fleet) PermitsMirror(owner, mirror *wire.NodeRecord) bool {
-	return !mirror.SharesFailureDomain(owner) || !f.HasSeveralDomains(owner.Region)
+// PermitsMirror reports whether the failure domains let mirror follow owner. The owner's domain is
+// the last resort, since a mirror there still covers the loss of a disk or a process.
+func (b *Batch) PermitsMirror(owner, mirror *wire.NodeRecord) bool {
+	isAlternative := func(n *node) bool {
+		return !n.record.SharesFailureDomain(owner) && b.candidates[n.record.Name].IsAvailable
+	}
+	return !mirror.SharesFailureDomain(owner) || !slices.ContainsFunc(b.fleet.regionNodes[owner.Region], isAlternative)
 }
 
 // canMirror reports whether n is permitted as a mirror of owner, and in contact with it.
 func (b *Batch) canMirror(n, owner *candidate) bool {
-	if n.Silence >= MirrorSilenceTimeout || !b.fleet.PermitsMirror(owner.record, n.record) {
+	if n.Silence >= MirrorSilenceTimeout || !b.PermitsMirror(owner.record, n.record) {
 		return false
 	}
 	return slices.ContainsFunc(owner.Status.GetContacts(), func(contact *wire.PeerContact) bool {
@@ -39,14 +42,17 @@ func (b *Batch) canStoreMirrorCopy(n *candidate, record *wire.GroupRecord) bool 
 }
 
 // MustLeaveDomain reports whether the node called name is a mirror in its owner's failure domain that
-// can go now. It stays while no node of another domain is eligible.
+// can go now. It stays while no node of another domain is eligible, or has room for its copy.
 func (b *Batch) MustLeaveDomain(record *wire.GroupRecord, name string) bool {
 	mirror := record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember()
 	owner := b.candidates[record.Owner.Node].record
 	if mirror.GetNode() != name || record.FindSuccessor() != nil ||
-		b.fleet.PermitsMirror(owner, b.candidates[name].record) {
+		b.PermitsMirror(owner, b.candidates[name].record) {
 		return false
 	}
 	request := Request{Record: record, Owner: owner.Name, Region: owner.Region, Role: wire.Role_ROLE_MIRROR}
+	if record.FindFollower(name).HoldsCopy {
+		return b.findSpareNode(request) != ""
+	}
 	return b.FindNode(request) != ""
 }

@@ -111,14 +111,17 @@ func TestDepartureUsesASizeThatIsNewerThanTheNodesFill(t *testing.T) {
 }
 
 // The owner is in contact with every node, so only the domain rules out east1.
-func TestMirrorAvoidsItsOwnersDomainWithoutAnAlternative(t *testing.T) {
+func TestMirrorSharesItsOwnersDomainOnlyWithoutAnAlternative(t *testing.T) {
 	f := newFixture(3)
 	f.records[0].FailureDomain, f.records[1].FailureDomain = "host", "host"
 	f.SetNodes(f.records)
-	f.nodes["east2"].IsAvailable = false
 	request := placement.Request{Owner: "east0", Region: "east", Role: wire.Role_ROLE_MIRROR}
-	if name := f.NewBatch(f).FindNode(request); name != "" {
-		t.Errorf("the mirror is %s, expected none", name)
+	if f.NewBatch(f).IsEligible("east1", request) {
+		t.Error("east1 is eligible, expected only east2 while that is available")
+	}
+	f.nodes["east2"].IsAvailable = false
+	if name := f.NewBatch(f).FindNode(request); name != "east1" {
+		t.Errorf("the mirror is %q, expected east1", name)
 	}
 	record := f.addGroup("east0", "east1", wire.Role_ROLE_MIRROR, 0)
 	if selected := f.SelectDepartures(0, f); len(selected) != 0 {
