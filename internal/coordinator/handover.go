@@ -23,7 +23,8 @@ func (c *Coordinator) findHandover(g *group, now time.Duration) *move {
 	owner := c.nodes[record.Owner.Node]
 	isSuccessor := needsSuccessor(record, owner) && record.FindFollower(mirror.record.Name).IsSuccessor
 	isLowRisk := lag < maxOptionalHandoverLag && (c.isStable(mirror, now) || mirror.isBackFromPlannedRestart())
-	isPreferred := record.PreferredOwner == mirror.record.Name && (isLowRisk || now < owner.health.overloadEndTime)
+	isPreferred := record.PreferredOwner == mirror.record.Name && !mirror.isOnProbation(now) &&
+		(isLowRisk || now < owner.health.overloadEndTime)
 	var purpose movePurpose
 	switch {
 	case owner.isStopping():

@@ -23,6 +23,7 @@ type nodeHealth struct {
 	sampleEndNanoseconds int64
 	isCommitting         bool
 	lastUnhealthyTime    time.Duration
+	probation            health.Probation
 	// Until overloadEndTime, the handovers of the node's excess groups are urgent.
 	overloadEndTime time.Duration
 	readLimit       readLimit

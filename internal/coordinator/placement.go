@@ -19,7 +19,10 @@ func (p placementObserver) isAvailable(n *node) bool {
 
 func (p placementObserver) ObserveNode(name string) placement.NodeState {
 	n := p.coordinator.nodes[name]
-	return placement.NodeState{Status: n.status, IsAvailable: p.isAvailable(n), Silence: p.now - n.replyTime}
+	return placement.NodeState{
+		Status: n.status, IsAvailable: p.isAvailable(n), IsOnProbation: n.isOnProbation(p.now),
+		Silence: p.now - n.replyTime,
+	}
 }
 
 func (p placementObserver) ObserveRegion(name string) placement.RegionState {

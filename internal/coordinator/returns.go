@@ -20,7 +20,15 @@ func (c *Coordinator) trackStability(now time.Duration) {
 		if !n.isHealthy(now) {
 			n.health.lastUnhealthyTime = now
 		}
+		if n.isSlow() {
+			n.health.probation.Extend(now, c.options.Cluster.Timeouts.RebuildDelay)
+		}
 	}
+}
+
+// isOnProbation reports whether n has been slow recently, and has not had a planned restart since.
+func (n *node) isOnProbation(now time.Duration) bool {
+	return n.health.probation.IsActive(now) && !n.isBackFromPlannedRestart()
 }
 
 // isStable reports whether the process of n, which may be nil, has been healthy for node_timeout.

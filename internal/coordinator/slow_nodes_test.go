@@ -16,6 +16,26 @@ func (m *fleetModel) runDelayed(delayed *modelNode, duration time.Duration) {
 	}
 }
 
+// As under CPU steal, the node is an outlier only while it owns volumes.
+func TestNodeThatIsSlowOnlyUnderLoadGetsItsGroupsBackAfterProbation(t *testing.T) {
+	t.Parallel()
+	const rebuildDelay = 3 * time.Minute
+	m := createEvenFleet(t)
+	m.coordinator.options.Cluster.Timeouts.RebuildDelay = rebuildDelay
+	slow := m.listNodes("east")[3]
+	m.runDelayed(slow, 10*time.Second)
+	for second := range int(rebuildDelay / time.Second) {
+		if count := len(m.listOwnedVolumes(slow)); count > 0 {
+			t.Fatalf("the node owns %d volumes %d s after it was slow, expected 0", count, second)
+		}
+		m.runDelayed(nil, time.Second)
+	}
+	m.runDelayed(nil, 45*time.Second)
+	if count := len(m.listOwnedVolumes(slow)); count != 20 {
+		t.Errorf("the node owns %d volumes after its probation, expected 20", count)
+	}
+}
+
 func TestFailbackReturnsGroupsToTheNodeThatTheyHadLeft(t *testing.T) {
 	t.Parallel()
 	m := createEvenFleet(t)

@@ -46,6 +46,9 @@ func (s *simulation) observeChange(t *term, event quorum.Event) {
 		if n := s.findNode(name); event.IsDelete && slices.Max(s.faults.impairedUntil[n.region][:]) > s.now-s.timeouts.NodeTimeout {
 			s.faults.abandonedStoreIDs = append(s.faults.abandonedStoreIDs, previous.GetStoreId())
 		}
+		if record.SlowCause != "" && !slices.Contains(s.faults.slowNodeNames, name) {
+			s.faults.slowNodeNames = append(s.faults.slowNodeNames, name)
+		}
 		if s.quorum.nodes[name] = record; previous.GetStoreId() == 0 || record.StoreId == previous.StoreId || record.StoreId == 0 {
 			return
 		}

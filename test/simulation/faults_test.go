@@ -19,6 +19,8 @@ type faultState struct {
 	impairedUntil [regionCount][regionCount]time.Duration
 	// commandCount is the number of administration commands in progress.
 	commandCount int
+	// slowNodeNames lists each node that has ever been declared slow.
+	slowNodeNames []string
 
 	// The following record that a documented limit was exceeded.
 	clockFaults  []*clockFault

@@ -133,6 +133,11 @@ func (s *simulation) checkProtected(task *eventloop.Task) error {
 	return err
 }
 
+// hasLongProbation reports whether the named node gets its groups back only after recoveryTimeout.
+func (s *simulation) hasLongProbation(name string) bool {
+	return slices.Contains(s.faults.slowNodeNames, name) && s.cluster.Timeouts.RebuildDelay > recoveryTimeout
+}
+
 func (s *simulation) checkRecordSettled(record *wire.GroupRecord) error {
 	owner, expectedCount := s.findNode(record.Owner.Node), 2
 	if s.hasMirror && slices.ContainsFunc(s.nodes, func(n *node) bool {
@@ -164,7 +169,7 @@ func (s *simulation) checkRecordSettled(record *wire.GroupRecord) error {
 		return errors.New("has not finished its move")
 	case record.NeedsFence():
 		return errors.New("has an unfinished fence")
-	case record.ReturnRegion != "" || record.PreferredOwner != "":
+	case record.ReturnRegion != "" || record.PreferredOwner != "" && !s.hasLongProbation(record.PreferredOwner):
 		return errors.New("has not returned")
 	case slices.ContainsFunc(record.Snapshots, func(snapshot *wire.SnapshotRecord) bool { return snapshot.Sequence == 0 }):
 		return errors.New("has a snapshot that is not ready")

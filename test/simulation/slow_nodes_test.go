@@ -71,6 +71,7 @@ func TestSlowNodeIsRelievedAndUsedAgain(t *testing.T) {
 			t.Run(fmt.Sprint(role, " ", cause), func(t *testing.T) {
 				runScenario(t, 2, 5*time.Second, func(c *scenario) {
 					c.preemptionPercent = 0
+					c.cluster.Timeouts.RebuildDelay = shortRebuildDelay // The final check requires the return.
 					slow := c.waitUntilMirrorComplete()
 					if role == "owner" {
 						slow = c.owner
@@ -98,6 +99,7 @@ func TestSlowNodeIsRelievedAndUsedAgain(t *testing.T) {
 func TestRateLimitedDiskStaysSlowWhileIdle(t *testing.T) {
 	runScenario(t, 2, 5*time.Second, func(c *scenario) {
 		c.preemptionPercent = 0
+		c.cluster.Timeouts.RebuildDelay = shortRebuildDelay // The final check requires the return.
 		c.waitUntilMirrorComplete()
 		slow := c.owner
 		slow.instance.diskLimiter = rate.NewLimiter(30, 10)

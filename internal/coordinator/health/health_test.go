@@ -142,3 +142,22 @@ func TestSlowNodesAreLimitedInEachRegion(t *testing.T) {
 		}
 	}
 }
+
+func TestProbationDoublesAfterRelapseAndBackoffExpires(t *testing.T) {
+	var probation Probation
+	var now time.Duration
+	var actual []int
+	for _, healthyTime := range []time.Duration{0, time.Minute, time.Minute, time.Hour} {
+		now += healthyTime
+		probation.Extend(now, 10*time.Minute)
+		probation.Extend(now, 10*time.Minute)
+		minuteCount := 0
+		for ; probation.IsActive(now); now += time.Minute {
+			minuteCount++
+		}
+		actual = append(actual, minuteCount)
+	}
+	if expected := []int{10, 20, 40, 10}; !slices.Equal(actual, expected) {
+		t.Errorf("the probations took %v minutes, expected %v", actual, expected)
+	}
+}

@@ -30,6 +30,8 @@ type NodeState struct {
 	Status *wire.NodeStatus
 	// IsAvailable is true if the node may take replicas.
 	IsAvailable bool
+	// IsOnProbation is true if the node has been slow recently, and takes over no group for load.
+	IsOnProbation bool
 	// Silence is the time since the node's last reply.
 	Silence time.Duration
 }

@@ -149,10 +149,10 @@ func (s *hotNodeSearch) canHandOver(g *group) bool {
 	return !hasMove && !s.fleet.hotNodes.selected[record.Id] && s.findCompleteMirror(g) != ""
 }
 
-// findCompleteMirror returns the node of the mirror of g if that is complete and available, or "".
+// findCompleteMirror returns the node of the mirror of g if that may take g over for load, or "".
 func (s *hotNodeSearch) findCompleteMirror(g *group) string {
 	mirror := s.findAvailableFollower(g.record, wire.Role_ROLE_MIRROR)
-	if mirror == nil || !s.observer.ObserveGroup(g.record.Id).Status.GetIsMirrorComplete() {
+	if mirror == nil || mirror.IsOnProbation || !s.observer.ObserveGroup(g.record.Id).Status.GetIsMirrorComplete() {
 		return ""
 	}
 	return mirror.record.Name
