@@ -1,13 +1,11 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/wire"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 func TestAbandonedMoveRestoresStandbyOfGroupWithCompleteMirror(t *testing.T) {
@@ -98,10 +96,6 @@ func TestAbandonedMoveRestoresProtectionAfterHandoverUnderLoad(t *testing.T) {
 			c.drainNode(c.owner)
 			c.waitUntilEpoch(2)
 		})
-		var err error
-		if actual := c.fetchProtection(); actual != "protected" {
-			err = fmt.Errorf("the volume is %s, expected protected", actual)
-		}
-		knownissue.ExpectFailure(t, "An abandoned move is not always reverted", err)
+		c.requireProtection("protected")
 	})
 }

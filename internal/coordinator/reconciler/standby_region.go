@@ -124,16 +124,18 @@ func (p *planner) canRebuildInRegion(t remoteTarget) bool {
 }
 
 // canRevertMove reports whether the standby, which may be suspended, is the destination of an
-// abandoned move, and the witness still has its complete copy.
+// abandoned move, and the witness still has its copy.
 func (p *planner) canRevertMove(t remoteTarget) bool {
-	if !p.findReplica(t.witness.Holder).GetProgress().IsComplete {
-		return false
-	}
-	node := p.getNode(t.getListedStandby())
+	node, isWitnessComplete := p.getNode(t.getListedStandby()), p.findReplica(t.witness.Holder).GetProgress().IsComplete
 	// The first plan after the failure clears MoveRegion, even if the witness cannot take the role
 	// then.
 	isFirstCopyInterrupted := p.IsStandbyUnproven && node.RegionState == RegionFailed
-	return isFirstCopyInterrupted || node.RegionState != RegionActive && node.Region == p.Policy.MoveRegion
+	if isFirstCopyInterrupted {
+		// A change of owner can leave a hole in the witness's copy. The group is then degraded, since
+		// the unfinished standby holds only the newer writes.
+		return isWitnessComplete || p.IsDegraded
+	}
+	return isWitnessComplete && node.RegionState != RegionActive && node.Region == p.Policy.MoveRegion
 }
 
 // canReturnStandby reports whether the witness is in the chosen region of the standby, and can take
