@@ -20,6 +20,7 @@ func (c *Coordinator) describePolicy(record *wire.GroupRecord) reconciler.Policy
 	cluster, owner := c.options.Cluster, c.nodes[record.Owner.Node]
 	policy := reconciler.Policy{
 		HasMirror:      cluster.Replication.Mirror,
+		IsAwayFromHome: record.Owner.Region != record.HomeRegion,
 		MayShareRegion: c.hasFormatVersion(4),
 		MoveRegion:     record.TargetRegion,
 		StandbyRegion:  record.GetTargetStandbyRegion(),

@@ -18,3 +18,14 @@ func TestFailedOverVolumeSurvivesLossOfItsOwnersDisk(t *testing.T) {
 		c.requireAnswer(c.connection)
 	})
 }
+
+func TestVolumeWithOneLocalCopyHasMirrorCopyUntilItsRegionReturns(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.commitLocalCopies(1)
+		c.waitUntilMirrorCompleteIs(false)
+		c.failOverAndWrite()
+		c.waitUntilMirrorComplete()
+		c.repairCluster()
+		c.waitUntilMirrorCompleteIs(false)
+	})
+}

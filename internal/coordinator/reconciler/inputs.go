@@ -24,6 +24,8 @@ type Policy struct {
 	HasMirror bool
 	// MirrorContent is what the mirror should hold in the owner's present region.
 	MirrorContent replicaset.Content
+	// IsAwayFromHome means that the owner is outside the group's home region.
+	IsAwayFromHome bool
 	// MirrorCopyRegion keeps the copies of its retired mirrors for the group's return, or is empty.
 	MirrorCopyRegion string
 	// WitnessContent is Full for a group with two remote copies.

@@ -2,9 +2,8 @@ package reconciler
 
 import "github.com/epochvol/epochvol/internal/replicaset"
 
-// A group keeps two reachable full copies wherever two nodes have room. If its remote copy is in a
-// failed region, the mirror is the second, since a copy within the region finishes much sooner than
-// one between regions.
+// While a group's remote copy is in a failed region, its mirror is the second reachable copy.
+// A copy within the region finishes much sooner than one between regions, so it comes first.
 
 // hasReachableRemoteCopy reports whether a counted remote replica is complete, in an active region.
 func (p *planner) hasReachableRemoteCopy() bool {
@@ -24,6 +23,20 @@ func (p *planner) lacksRemoteCopy() bool {
 	return !p.hasReachableRemoteCopy() && p.Replicas.FindLast(func(r *replicaset.Replica) bool {
 		return r.Role == replicaset.Standby && (isInFailedRegion(r.Node) || isInFailedRegion(r.ReplacedNode))
 	}) != nil
+}
+
+// requireSecondCopy raises the policy of a group with one local copy to two, from its failover until
+// it has a remote copy again.
+func (p *planner) requireSecondCopy() {
+	if p.Policy.MirrorContent == replicaset.Full || !p.Policy.IsAwayFromHome {
+		return
+	}
+	mirror := p.Replicas.FindByRole(replicaset.Mirror, replicaset.Counted)
+	isSecondCopy := mirror != nil && mirror.Content == replicaset.Full && !p.hasReachableRemoteCopy()
+	if isSecondCopy || p.lacksRemoteCopy() {
+		p.Group = new(*p.Group)
+		p.Policy.MirrorContent = replicaset.Full
+	}
 }
 
 // isMirrorCopyUrgent reports whether the mirror is receiving the group's second copy, which

@@ -52,6 +52,7 @@ type planner struct {
 // ComputeTarget returns the target of a group to which the actions of SelectReleases are applied.
 func ComputeTarget(group *Group, cluster ClusterView) Target {
 	p := &planner{Group: group, cluster: cluster}
+	p.requireSecondCopy()
 	remote := p.computeRemoteTarget()
 	mirror := p.computeMirrorSlot()
 	return Target{
