@@ -14,4 +14,4 @@
 
 **A drain of the former standby** retired it at once, and the new witness had no copy. A complete witness now stays on its draining node until the standby's first copy is complete. The retired copy had to stay there just as long. `TestAbandonedMoveWithoutChosenRegionRestoresProtectionDuringDrain` fails without that rule.
 
-**Open.** A drain of the owner under load still left the volume `degraded` on real processes. From the code, the new owner's log can start after the former standby's end, so that copy has a hole and is not reported as complete. The owner's status has no field that tells such a copy from an ordinary witness. `TestAbandonedMoveRestoresProtectionAfterHandoverUnderLoad` is an expected failure.
+**A drain of the owner under load** still left the volume `degraded`. The new owner's log can start after the former standby's end, so that copy has a hole and is not reported as complete. A new field of the status seemed necessary, but `degraded` already says that the remote stores hold the whole group, and an unfinished standby does not. That state now reverts the move too. `TestAbandonedMoveRestoresProtectionAfterHandoverUnderLoad` fails without it.
