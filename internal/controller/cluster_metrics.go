@@ -53,7 +53,7 @@ func (c clusterCollector) Collect(output chan<- prometheus.Metric) {
 	addGauge("epochvol_open_failovers", "Open failover reports that can still become complete.", float64(values.OpenFailoverCount), nil)
 	addGauge("epochvol_permanently_open_failovers", "Failover reports that stay open, since their list lacks lost writes.",
 		float64(values.PermanentlyOpenFailoverCount), nil)
-	addGauge("epochvol_incomplete_mirrors", "Volumes that lack their second copy in the home region.",
+	addGauge("epochvol_incomplete_mirrors", "Volumes that lack their second copy in the owner's region.",
 		float64(values.IncompleteMirrorCount), nil)
 	addGauge("epochvol_displaced_volumes", "Volumes outside their region after a node failure.",
 		float64(values.DisplacedVolumeCount), nil)

@@ -285,7 +285,7 @@
   test: TestLearnerIsRetiredWhenTheStandbyChangesRegion
   edits:
     - file: internal/coordinator/reconciler/standby_node.go
-      old: " || !t.isStandbyRegion(learner.Region)"
+      old: " || !p.isStandbyRegion(t, learner.Region)"
       new: ""
 - name: sealed-mirror-follows-record
   rule: A sealed mirror does not drop its copy for a change of the record
@@ -2177,17 +2177,17 @@
 
 # Failure domains.
 - name: mirror-in-owner-domain
-  rule: A mirror is never placed in its owner's failure domain
+  rule: A mirror is placed in its owner's failure domain only as a last resort
   package: ./internal/coordinator/placement
-  test: TestMirrorAvoidsItsOwnersDomainWithoutAnAlternative
+  test: TestMirrorSharesItsOwnersDomainOnlyWithoutAnAlternative
   edits:
     - file: internal/coordinator/placement/mirrors.go
-      old: " || !b.fleet.PermitsMirror(owner.record, n.record)"
+      old: " || !b.PermitsMirror(owner.record, n.record)"
       new: ""
 - name: mirror-stays-in-owner-domain
   rule: A mirror that shares its owner's failure domain moves
   package: ./internal/coordinator/placement
-  test: TestMirrorAvoidsItsOwnersDomainWithoutAnAlternative
+  test: TestMirrorSharesItsOwnersDomainOnlyWithoutAnAlternative
   edits:
     - file: internal/coordinator/placement/mirrors.go
       old: 'b.FindNode(request) != ""'
@@ -2542,8 +2542,8 @@
   test: TestRegionWaitsForStandbyThatGetsItsRoleBack
   edits:
     - file: internal/coordinator/planner.go
-      old: "pass.pendingReplicaCounts[r]++"
-      new: ""
+      old: "c.findReturningStandbyRegion(g, placement); r != nil"
+      new: "c.findReturningStandbyRegion(g, placement); false"
 - name: deadline-expires-before-it-is-stored
   rule: A deadline whose timer fires before it is stored still wakes the handler
   package: ./internal/reactor
@@ -3985,3 +3985,39 @@
     - file: internal/csi/encryption.go
       old: 'case encryption == "" && !hasKey:'
       new: 'case !hasKey && true:'
+- name: spare-is-not-sealed
+  rule: A recovery seals the spare, on whose lease the owner may serve
+  test: TestRecoveryWaitsForSealOfSpare
+  edits:
+    - file: internal/coordinator/fork.go
+      old: "\treturn follower.Role != wire.Role_ROLE_MIRROR &&\n"
+      new: "\treturn follower.Role != wire.Role_ROLE_MIRROR && follower.Role != wire.Role_ROLE_SPARE &&\n"
+- name: owner-ignores-spare
+  rule: The owner replaces a silent witness with the spare, without the quorum
+  test: TestOwnerChangesFollowerWithoutController
+  edits:
+    - file: internal/replication/spare.go
+      old: "witness == nil || !witness.isAvailable(now) && spare.isAvailable(now)"
+      new: "witness == nil"
+- name: followers-never-share-a-region
+  rule: A group keeps two remote followers while a region is down
+  test: TestFollowerAndThenOwnerFailWhileRegionIsDown
+  edits:
+    - file: internal/coordinator/reconciler/shared_region.go
+      old: "return p.Policy.MayShareRegion &&"
+      new: "return false &&"
+- name: mirror-copy-only-at-home
+  rule: A failed-over volume gets a full mirror at once
+  test: TestVolumeWithOneLocalCopyHasMirrorCopyUntilItsRegionReturns
+  edits:
+    - file: internal/coordinator/reconciler/target.go
+      old: "\tp.requireSecondCopy()\n"
+      new: ""
+- name: slow-node-without-probation
+  rule: A node that was slow gets its groups back only after rebuild_delay
+  package: ./internal/coordinator
+  test: TestNodeThatIsSlowOnlyUnderLoadGetsItsGroupsBackAfterProbation
+  edits:
+    - file: internal/coordinator/handover.go
+      old: " && !mirror.isOnProbation(now) &&"
+      new: " &&"
