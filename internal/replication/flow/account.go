@@ -6,7 +6,12 @@ import "time"
 type account struct {
 	shareSums
 	inFlightBytes uint64
+	averages
+	cluster confirmationCluster
+}
 
+// averages are the measured rates of an account.
+type averages struct {
 	// bytesPerSecond and loadBytesPerSecond are moving averages over averagingTime and loadTime, as
 	// of sampleTime. Both keep their values while nothing is confirmed. They count bytes after
 	// compression, and the load counts bytes before it, since the next write may be incompressible.
@@ -59,8 +64,38 @@ func (s *shareSums) replaceShare(previous, next Share) {
 	s.replaceSums(createShareSums(previous), createShareSums(next))
 }
 
+// confirmationCluster is a series of confirmations that follows a pause of half a round trip.
+type confirmationCluster struct {
+	// base is the state before the first confirmation.
+	base           averages
+	endTime        time.Duration
+	deliveredBytes uint64
+}
+
+// addConfirmation is addRateSample for a confirmation of deliveredBytes.
+//
+// A sample's weight is the time since the previous one. If the follower confirms a large write in
+// several replies, the first and smallest sample would get nearly all of the weight. The averages
+// therefore rise to what the whole cluster has delivered since the start of the pause.
+func (a *account) addConfirmation(deliveredBytes uint64, bytesPerSecond float64, roundTrip, now time.Duration) {
+	c := &a.cluster
+	if now >= c.endTime && now-a.sampleTime > roundTrip/2 {
+		*c = confirmationCluster{base: a.averages, endTime: now + roundTrip/2}
+	}
+	a.addRateSample(bytesPerSecond, now)
+	if now >= c.endTime {
+		return
+	}
+	c.deliveredBytes += deliveredBytes
+	revised := c.base
+	revised.addRateSample(float64(c.deliveredBytes)/(now-c.base.sampleTime).Seconds(), now)
+	if revised.bytesPerSecond > a.bytesPerSecond {
+		a.averages = revised
+	}
+}
+
 // addRateSample records the rate of the confirmations over at least one round trip.
-func (a *account) addRateSample(bytesPerSecond float64, now time.Duration) {
+func (a *averages) addRateSample(bytesPerSecond float64, now time.Duration) {
 	interval := now - a.sampleTime
 	a.sampleTime = now
 	a.bytesPerSecond += (bytesPerSecond - a.bytesPerSecond) * getSampleWeight(interval, averagingTime)
@@ -79,10 +114,15 @@ func (a *account) addRateSample(bytesPerSecond float64, now time.Duration) {
 // getSustainedBudgetBytes bounds every measured budget. A link that catches up delivers more than
 // the load for a second or so, but its mean over several seconds cannot exceed the load.
 func (a *account) getSustainedBudgetBytes() uint64 {
+	return a.getReservedBudgetBytes(a.getSustainedRate())
+}
+
+// getSustainedRate returns the mean over loadTime, or since the start of a load that is younger.
+func (a *account) getSustainedRate() float64 {
 	if a.sustainedWeight == 0 {
 		return 0
 	}
-	return a.getReservedBudgetBytes(a.sustainedSum / a.sustainedWeight)
+	return a.sustainedSum / a.sustainedWeight
 }
 
 // raiseRates records a delivered rate that the load is known to exceed.
@@ -95,7 +135,12 @@ func (a *account) getAverageBudgetBytes() uint64 {
 	return uint64(a.bytesPerSecond * BudgetTime.Seconds())
 }
 
-func (a *account) getLoadBudgetBytes() uint64 { return a.getReservedBudgetBytes(a.loadBytesPerSecond) }
+// getLoadBudgetBytes corrects the long average for the idle time before a young load. For that part
+// of its weight it uses the short average, as far as the load's mean since its start supports that.
+func (a *account) getLoadBudgetBytes() uint64 {
+	missingRate := max(min(a.bytesPerSecond, a.getSustainedRate())-a.loadBytesPerSecond, 0)
+	return a.getReservedBudgetBytes(a.loadBytesPerSecond + missingRate*(1-a.sustainedWeight))
+}
 
 // getReservedBudgetBytes leaves a reserve for resends, whose size does not fall with the rate.
 // Up to MinBudgetBytes, which the minimum bandwidth covers, the short average suffices.

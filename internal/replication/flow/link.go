@@ -239,7 +239,8 @@ func (l *Link) RecordConfirmation(
 	l.batches = l.batches[batchCount:]
 	l.setInFlightBytes(l.GetSentBytes() - confirmedBytes)
 	wireBytes := max(l.wireBytes, subtractSaturating(confirmedBytes, l.savedBytes))
-	l.region.deliveredBytes += wireBytes - l.wireBytes
+	deliveredBytes := wireBytes - l.wireBytes
+	l.region.deliveredBytes += deliveredBytes
 	l.confirmedBytes, l.wireBytes, l.confirmedSendTime = confirmedBytes, wireBytes, newest.sendTime
 	l.recordProgress(now)
 	// The sample starts at the confirmation before the batch. A shorter time would overstate the
@@ -247,9 +248,11 @@ func (l *Link) RecordConfirmation(
 	duration := max(now-newest.startTime, time.Microsecond)
 	bytesPerSecond := float64(confirmedBytes-newest.startBytes) / duration.Seconds()
 	wireRate := float64(wireBytes-newest.startWireBytes) / duration.Seconds()
-	l.addSample(bytesPerSecond, wireRate, max(now-newest.sendTime-path.RoundTrip, 0), path, now)
+	interval := now - l.sampleTime
+	l.addConfirmation(deliveredBytes, wireRate, path.RoundTrip, now)
+	l.updateWindow(bytesPerSecond, interval, max(now-newest.sendTime-path.RoundTrip, 0), path, now)
 	regionRate := float64(l.region.deliveredBytes-newest.startRegionBytes) / duration.Seconds()
-	l.region.addRateSample(regionRate, now)
+	l.region.addConfirmation(deliveredBytes, regionRate, path.RoundTrip, now)
 	if l.isLimitedByBudget() {
 		l.logBytesPerSecond = max(l.logBytesPerSecond, bytesPerSecond)
 		l.raiseRates(wireRate)
@@ -276,8 +279,13 @@ func (l *Link) ResetSession() {
 
 func (l *Link) addSample(bytesPerSecond, wireRate float64, queueDelay time.Duration, path Path, now time.Duration) {
 	interval := now - l.sampleTime
-	l.roundTrip = path.RoundTrip
 	l.addRateSample(wireRate, now)
+	l.updateWindow(bytesPerSecond, interval, queueDelay, path, now)
+}
+
+// updateWindow takes a sample before compression, which follows the previous one by interval.
+func (l *Link) updateWindow(bytesPerSecond float64, interval, queueDelay time.Duration, path Path, now time.Duration) {
+	l.roundTrip = path.RoundTrip
 	l.logBytesPerSecond += (bytesPerSecond - l.logBytesPerSecond) * getSampleWeight(interval, averagingTime)
 
 	// One stall is not a standing queue, so its weight is limited.
