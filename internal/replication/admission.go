@@ -16,15 +16,20 @@ type admissionState struct {
 	// owners have a waiting write. Those of ownersAwaitingMemory return once the node has memory.
 	owners               fairqueue.Queue[*owner]
 	ownersAwaitingMemory queue[*owner]
-	retainedBytes        uint64
-	flow                 flow.Node
-	isWaitingForSpace    bool
-	overdraft            spaceOverdraft
+	// holdingOwners have left owners, and hold a bulk write back (overtaking.go).
+	holdingOwners     []*owner
+	retainedBytes     uint64
+	flow              flow.Node
+	isWaitingForSpace bool
+	overdraft         spaceOverdraft
 }
 
 func (o *owner) enqueueWrite(w *write) {
 	o.activateOwner()
 	o.group.recordWrite()
+	if !isBulkRecord(&w.record) {
+		o.smallWriteEndTickCount = o.engine.tickCount + smallWriteTickCount
+	}
 	o.waitingWrites.pushBack(w)
 	o.loadEdges(o.waitingWrites.count - 1)
 	o.scheduleAdmission()
@@ -61,6 +66,11 @@ func (e *Engine) admitWrites(now time.Duration) {
 	isFull := e.isFull()
 	for turn := a.owners.GetNextFlow(); turn != nil; turn = a.owners.GetNextFlow() {
 		o := turn.PeekItem()
+		if o.reorderWaitingWrites(now) {
+			turn.PopItem(0)
+			o.holdWrite(now)
+			continue
+		}
 		if !o.hasWriteReady(now) {
 			turn.PopItem(0) // A lease, a read, a confirmation or a tick schedules it again.
 			continue
@@ -167,7 +177,7 @@ func (o *owner) admitWrite(w *write, isStoreFull bool, now time.Duration) {
 	}
 	needsConfirmation := w.request.IsFUA && w.handle.isSynchronous
 	o.appendRecord(logEntry{
-		record: w.record.RetainRecord(), request: w.request, needsConfirmation: needsConfirmation,
+		record: w.record.RetainRecord(), request: w.request, needsConfirmation: needsConfirmation, wasHeld: w.wasHeld,
 		times: writeTimes{arrivalTime: w.request.StartTime, appendTime: now},
 	})
 	o.updateExposure()

@@ -58,6 +58,7 @@ func (s *stream) hasBudgetFor(sequence store.Sequence, now time.Duration) bool {
 		UnsentBytes:        s.countUnsentBytes(sequence) - s.share.UnsentBytes,
 		ExposedBytes:       o.countBytesBetween(max(o.confirmed, sequence-1), sequence),
 		GroupBytes:         o.countBytesBetween(o.confirmed, o.appended),
+		BulkBytes:          o.countBulkBytesBefore(sequence),
 		IsConfirmed:        sequence <= o.confirmed,
 		IsStandbySuspended: o.standby != nil && o.standby.peer.sender.flow.IsSuspended(now),
 	}, now)
@@ -97,6 +98,7 @@ func (o *owner) hasLinkRoom(dataBytes int) bool {
 
 // resumeWaitingWrites reconsiders the writes for which hasLinkRoom was false, in their fair order.
 func (e *Engine) resumeWaitingWrites() {
+	e.resumeHeldWrites()
 	if owners := &e.admission.owners; owners.GetItemCount() > 0 {
 		owners.ResumeAll()
 		e.scheduleWork()

@@ -32,6 +32,15 @@ func (q *queue[T]) popFront() T {
 	return item
 }
 
+// moveToFront keeps the order of the other items.
+func (q *queue[T]) moveToFront(index int) {
+	item := *q.getItem(index)
+	for ; index > 0; index-- {
+		*q.getItem(index) = *q.getItem(index - 1)
+	}
+	*q.getItem(0) = item
+}
+
 // releaseMemory frees the ring if it is empty and large.
 func (q *queue[T]) releaseMemory() {
 	if q.count == 0 && len(q.items) > maxIdleQueueCapacity {

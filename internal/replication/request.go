@@ -16,6 +16,8 @@ type write struct {
 	handle  *Handle
 	growth  writeGrowth
 	zeroing zeroingState
+	// wasHeld means that the write has waited for the budget without a sequence.
+	wasHeld bool
 	// record has its own reference to its buffer.
 	record store.Record
 	// edges are the blocks that the request covers in part. Their array is edgeStorage.

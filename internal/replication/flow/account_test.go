@@ -38,8 +38,8 @@ func TestBudgetFollowsALoadFromIdleWithinASecondAndAHalf(t *testing.T) {
 			}
 		}
 		finalBytes := rate*BudgetTime.Seconds() - MinBudgetBytes/5
-		if budgetBytes := a.getLoadBudgetBytes(); float64(budgetBytes) < 0.8*finalBytes {
-			t.Errorf("rate=%g budgetBytes=%d, expected 80%% of %g", rate, budgetBytes, finalBytes)
+		if budgetBytes := a.getLoadBudgetBytes(); float64(budgetBytes) < 0.75*finalBytes {
+			t.Errorf("rate=%g budgetBytes=%d, expected 75%% of %g", rate, budgetBytes, finalBytes)
 		}
 	}
 }

@@ -45,6 +45,8 @@ type Write struct {
 	ExposedBytes uint64
 	// GroupBytes is the group's unconfirmed log, acknowledged or not. It includes the write.
 	GroupBytes uint64
+	// BulkBytes is the part of GroupBytes that one earlier bulk write takes, if the write is small.
+	BulkBytes uint64
 	// IsConfirmed means that the other follower has the write, so this link only sets the pace.
 	IsConfirmed bool
 	// IsStandbySuspended is IsSuspended of the link to the group's standby. It also counts on the
@@ -71,6 +73,12 @@ func (l *Link) CanAcknowledge(write Write, now time.Duration) bool {
 	}
 	isIndependent := l.getBacklogBytesWith(write) <= l.getIndependentBytes()
 	return hasRoom(&l.account) && (isIndependent || hasRoom(&l.region.account))
+}
+
+// IsAwaitingRoom reports whether write does not fit in the budget, but will once the backlog has left.
+func (l *Link) IsAwaitingRoom(write Write, now time.Duration) bool {
+	budgetBytes := min(l.getBudgetBytes(&l.account, write, now), l.getBudgetBytes(&l.region.account, write, now))
+	return !l.CanAcknowledge(write, now) && write.ExposedBytes <= budgetBytes
 }
 
 // GetUnconfirmedLimitBytes returns the limit of CanAssignSequence.
@@ -124,7 +132,8 @@ func (l *Link) getBudgetBytes(a *account, write Write, now time.Duration) uint64
 		measuredBytes, minBytes = min(measuredBytes, a.getAverageBudgetBytes()), 0
 	}
 	measuredBytes -= min(write.GroupBytes/4, measuredBytes/8)
-	otherWriteBytes := subtractSaturating(write.GroupBytes, write.UnsentBytes)
+	// A small write gets as much of the minimum as the bulk write before it did.
+	otherWriteBytes := subtractSaturating(write.GroupBytes, write.UnsentBytes+write.BulkBytes)
 	minBytes -= min(max(write.GroupBytes/4, otherWriteBytes), minBytes/3)
 	return max(measuredBytes, minBytes)
 }
