@@ -18,6 +18,7 @@ type admissionState struct {
 	ownersAwaitingMemory queue[*owner]
 	// holdingOwners have left owners, and hold a bulk write back (overtaking.go).
 	holdingOwners     []*owner
+	pacer             bulkPacer
 	retainedBytes     uint64
 	flow              flow.Node
 	isWaitingForSpace bool
@@ -27,9 +28,7 @@ type admissionState struct {
 func (o *owner) enqueueWrite(w *write) {
 	o.activateOwner()
 	o.group.recordWrite()
-	if !isBulkRecord(&w.record) {
-		o.smallWriteEndTickCount = o.engine.tickCount + smallWriteTickCount
-	}
+	o.classifyWrite(w)
 	o.waitingWrites.pushBack(w)
 	o.loadEdges(o.waitingWrites.count - 1)
 	o.scheduleAdmission()
@@ -86,6 +85,8 @@ func (e *Engine) admitWrites(now time.Duration) {
 		case !o.hasLinkRoom(dataBytes):
 			o.lastThrottleTime = now
 			turn.SuspendFlow() // Until resumeWaitingWrites.
+		case e.mustAwaitBulkTurn(w) && !hasSpaceTurn:
+			turn.SuspendFlow()
 		case !e.hasCommitRoom(dataBytes) && !hasSpaceTurn:
 			return
 		case o.mustFollowSmallWrites(dataBytes) && !hasSpaceTurn:
@@ -97,6 +98,7 @@ func (e *Engine) admitWrites(now time.Duration) {
 			turn.PopItem(0) // A confirmation or a tick schedules it again.
 		default:
 			turn.ChargeCost(int64(dataBytes + entryOverheadBytes))
+			e.chargeBulkWrite(w)
 			o.waitingWrites.popFront()
 			o.announceNextWrite()
 			o.admitWrite(w, isFull || !e.store.CanFit(uint64(len(w.record.Data))) || o.findFollowerSpace(w, now) == store.SpaceFull, now)

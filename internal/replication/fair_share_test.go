@@ -76,6 +76,9 @@ func (n sharedNode) submitWrites(owners []*owner, writeCount, dataBytes int) {
 // startNextCommit ends the running commit, and returns the owners' part of the next.
 func (n sharedNode) startNextCommit() (commitBytes int) {
 	n.commit.isRunning = false
+	if n.admission.pacer.commitNumber != n.commit.startCount {
+		n.endBulkPause() // The loop runs no timer.
+	}
 	n.admitWrites(0)
 	commitBytes = n.commit.pendingBytes
 	n.commit.resetForStart(0)

@@ -18,6 +18,8 @@ type write struct {
 	zeroing zeroingState
 	// wasHeld means that the write has waited for the budget without a sequence.
 	wasHeld bool
+	// isBulkLoad is set by classifyWrite.
+	isBulkLoad bool
 	// record has its own reference to its buffer.
 	record store.Record
 	// edges are the blocks that the request covers in part. Their array is edgeStorage.

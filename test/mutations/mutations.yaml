@@ -4021,3 +4021,18 @@
     - file: internal/coordinator/handover.go
       old: " && !mirror.isOnProbation(now) &&"
       new: " &&"
+- name: overtaking-shares-a-block
+  rule: A write overtakes no write that shares a block with it
+  test: TestSmallWriteOvertakesABulkWriteThatWaitsForTheBudget
+  edits:
+    - file: internal/replication/overtaking.go
+      old: "(end <= earlierFirst || "
+      new: "(true || end <= earlierFirst || "
+- name: overtaking-another-client
+  rule: A write overtakes only writes of its own connection
+  package: ./internal/replication
+  test: TestWriteOvertakesOnlyRecentDisjointBulkWritesOfItsConnection
+  edits:
+    - file: internal/replication/overtaking.go
+      old: "w.handle == earlier.handle && "
+      new: ""

@@ -100,7 +100,8 @@ func (l *Link) CanAssignSequence(writeBytes, groupBytes uint64) bool {
 	if longerBytes > limitBytes+maxShortLogBytes {
 		countedBytes = countedBytes - longerBytes + limitBytes/2
 	}
-	return countedBytes < limitBytes || l.IsLight(groupBytes+writeBytes) || l.hasGuaranteedLogRoom(writeBytes)
+	return countedBytes < limitBytes || l.IsLight(groupBytes+writeBytes) ||
+		l.hasGuaranteedLogRoom(writeBytes, groupBytes)
 }
 
 // IsLight reports whether an unconfirmed log of groupBytes is within an equal share of a quarter of the limit.
@@ -124,7 +125,7 @@ func (l *Link) CanSendUnacknowledged(now time.Duration) bool {
 // getBudgetBytes returns write's budget in a, which is the account of the link or of its region.
 // A group leaves headroom in proportion to its outstanding bytes, so heavy groups wait first.
 func (l *Link) getBudgetBytes(a *account, write Write, now time.Duration) uint64 {
-	measuredBytes, minBytes := l.getMeasuredBudgetBytes(a, now), l.getMinBudgetBytes(now)
+	measuredBytes, minBytes := l.getMeasuredBudgetBytes(a, now), l.getMinBudgetBytes(write.GroupBytes, now)
 	if a != &l.account && !write.IsConfirmed {
 		measuredBytes = min(measuredBytes, l.getMaxRegionBudgetBytes())
 	}
@@ -147,11 +148,11 @@ func (l *Link) getMaxRegionBudgetBytes() uint64 {
 	return max(sustainedBytes, uint64(sustainedFraction*float64(l.region.getLoadBudgetBytes())))
 }
 
-func (l *Link) getMinBudgetBytes(now time.Duration) uint64 {
+func (l *Link) getMinBudgetBytes(groupBytes uint64, now time.Duration) uint64 {
 	if l.region.guarantee.IsWithheld {
 		return 0
 	}
-	return max(l.getDefaultMinBudgetBytes(now), l.getGuaranteedBudgetBytes(now))
+	return max(l.getDefaultMinBudgetBytes(now), l.getGuaranteedBudgetBytes(groupBytes, now))
 }
 
 func (l *Link) getDefaultMinBudgetBytes(now time.Duration) uint64 {

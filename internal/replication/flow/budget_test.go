@@ -104,3 +104,12 @@ func TestSuspensionLeavesTheMeasuredBudget(t *testing.T) {
 		t.Errorf("a link with rate=%g refuses a light group's write", m.GetBytesPerSecond())
 	}
 }
+
+func TestSmallWriteFollowsItsGroupsBulkWriteInTheMinimumBudget(t *testing.T) {
+	const bulkBytes = 1 << 20
+	m := newLinkModel(&Region{}, 0)
+	m.ReplaceShare(Share{}, Share{ExposedBytes: bulkBytes, UnsentBytes: bulkBytes})
+	if !m.CanAcknowledge(Write{UnsentBytes: writeBytes, GroupBytes: bulkBytes + writeBytes, BulkBytes: bulkBytes}, m.now) {
+		t.Error("a small write waits for the confirmation of an acknowledged bulk write")
+	}
+}

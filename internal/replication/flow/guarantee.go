@@ -27,10 +27,11 @@ func (n *Node) SetGuarantee(guarantee Guarantee) {
 	}
 }
 
-// getGuaranteedBytes returns what the node's share delivers in guaranteeTime, or 0 on a congested
-// link. A longer backlog would not raise that link's rate, and would stop its light groups.
-func (l *Link) getGuaranteedBytes(now time.Duration) uint64 {
-	if l.region.guarantee.IsWithheld || l.IsCongested(now) {
+// getGuaranteedBytes returns what the node's share delivers in guaranteeTime, for a group with an
+// unconfirmed log of groupBytes. A saturated link keeps that for its light groups, since a longer
+// backlog of the others would not raise its rate.
+func (l *Link) getGuaranteedBytes(groupBytes uint64, now time.Duration) uint64 {
+	if l.region.guarantee.IsWithheld || l.IsSuspended(now) || l.isSaturated() && !l.IsLight(groupBytes) {
 		return 0
 	}
 	return l.region.guarantee.BytesPerSecond * uint64(guaranteeTime.Milliseconds()) / 1000
@@ -38,8 +39,8 @@ func (l *Link) getGuaranteedBytes(now time.Duration) uint64 {
 
 // getGuaranteedBudgetBytes subtracts what the other regions have exposed, or may expose on their
 // measured rates.
-func (l *Link) getGuaranteedBudgetBytes(now time.Duration) uint64 {
-	budgetBytes := l.getGuaranteedBytes(now)
+func (l *Link) getGuaranteedBudgetBytes(groupBytes uint64, now time.Duration) uint64 {
+	budgetBytes := l.getGuaranteedBytes(groupBytes, now)
 	for _, other := range l.region.otherRegions {
 		if budgetBytes > 0 && other.name != other.guarantee.HomeRegion {
 			measuredBytes := min(other.getAverageBudgetBytes(), other.getSustainedBudgetBytes())
@@ -50,12 +51,12 @@ func (l *Link) getGuaranteedBudgetBytes(now time.Duration) uint64 {
 }
 
 // hasGuaranteedLogRoom reports whether the guarantee covers the node's unconfirmed log and writeBytes.
-func (l *Link) hasGuaranteedLogRoom(writeBytes uint64) bool {
+func (l *Link) hasGuaranteedLogRoom(writeBytes, groupBytes uint64) bool {
 	logBytes := l.region.load.UnconfirmedBytes + writeBytes
 	for _, other := range l.region.otherRegions {
 		logBytes += other.load.UnconfirmedBytes
 	}
-	return logBytes <= l.getGuaranteedBytes(l.sampleTime)
+	return logBytes <= l.getGuaranteedBytes(groupBytes+writeBytes, l.sampleTime)
 }
 
 // IsCongested reports whether the link has recently had a standing queue or a stall.

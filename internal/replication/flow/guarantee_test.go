@@ -22,7 +22,7 @@ func TestGuaranteeIsOneTotalForAllLinksOfANode(t *testing.T) {
 	for _, name := range []string{"west", "north", "west", "north"} {
 		m := newLinkModel(node.GetRegion(name), 0)
 		exposedBytes += m.fillBudget(false)
-		for m.hasGuaranteedLogRoom(writeBytes) {
+		for m.hasGuaranteedLogRoom(writeBytes, 0) {
 			m.ReplaceShare(Share{}, Share{UnconfirmedBytes: writeBytes})
 			logBytes += writeBytes
 		}
@@ -51,10 +51,13 @@ func TestWithheldShareHasNoMinimumBudget(t *testing.T) {
 	}
 }
 
-func TestSaturatedLinkKeepsItsMeasuredBudget(t *testing.T) {
+func TestSaturatedLinkKeepsTheGuaranteeForLightGroups(t *testing.T) {
 	m := newLinkModel(newGuaranteedNode().GetRegion("west"), shareRate)
 	m.runFor(5*time.Second, true)
-	if exposedBytes := m.fillBudget(false); exposedBytes > m.getAverageBudgetBytes() {
-		t.Errorf("exposedBytes=%d, expected at most %d", exposedBytes, m.getAverageBudgetBytes())
+	m.ReplaceShare(Share{}, Share{ExposedBytes: shareBytes / 2, UnsentBytes: shareBytes / 2})
+	for groupBytes, isExpected := range map[uint64]bool{writeBytes: true, 4 << 20: false} {
+		if m.CanAcknowledge(Write{UnsentBytes: writeBytes, GroupBytes: groupBytes}, m.now) != isExpected {
+			t.Errorf("groupBytes=%d isPermitted=%t, expected %t", groupBytes, !isExpected, isExpected)
+		}
 	}
 }
