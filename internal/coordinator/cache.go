@@ -82,6 +82,8 @@ type region struct {
 	lostOwners          []string
 	pendingReplicaCount int
 	isBusy              bool
+	// lateLogTimes holds, by destination, when a node of the region last reported late writes.
+	lateLogTimes map[string]time.Duration
 }
 
 // Indexes of node.roleCounts, after the values of wire.Role.

@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -139,4 +141,20 @@ func sumTraffic(statuses []*wire.NodeStatus, region string) (bytesPerSecond uint
 		}
 	}
 	return bytesPerSecond, 2*saturatedRate > bytesPerSecond
+}
+
+// noteLateRegions records the regions to which a node of r has late writes.
+func (r *region) noteLateRegions(names []string, now time.Duration) {
+	if r.lateLogTimes == nil {
+		r.lateLogTimes = map[string]time.Duration{}
+	}
+	for _, name := range names {
+		r.lateLogTimes[name] = now
+	}
+}
+
+// listLateRegions returns SynchronizeRequest.late_regions for a node of r.
+func (r *region) listLateRegions(now time.Duration) []string {
+	maps.DeleteFunc(r.lateLogTimes, func(_ string, reportTime time.Duration) bool { return now-reportTime > 2*pollInterval })
+	return slices.Sorted(maps.Keys(r.lateLogTimes))
 }

@@ -152,6 +152,7 @@ func (c *Coordinator) createPollRequest(n *node, wasAnswered bool, now time.Dura
 	if wasAnswered || n.status.GetRevision() != 0 {
 		request.Assignment = c.createAssignment(n)
 	}
+	request.LateRegions = n.region.listLateRegions(now)
 	request.MayStop = c.canStop(n, now)
 	request.MinIncarnation, request.ObsoleteGroups = n.getMinIncarnation(), c.listObsoleteGroups(n)
 	request.ReadLease, n.readLease = n.readLease, nil
@@ -276,6 +277,7 @@ func (c *Coordinator) applyStatus(n *node, status *wire.NodeStatus, hasGroups bo
 	maps.DeleteFunc(n.changedGroups, func(_ uint64, revision int64) bool { return revision <= status.Revision })
 	c.grantReadLease(n, status.ReadLeaseRequest)
 	c.updateHealth(n, now)
+	n.region.noteLateRegions(status.LateRegions, now)
 	if n.isUp(now) || c.lacksOnlyRemoteNodes(n, now) {
 		n.lastUpTime = now
 	}

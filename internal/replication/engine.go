@@ -117,21 +117,22 @@ type Engine struct {
 	// interruptedRecords are parts of large records from log sessions that have ended, oldest first.
 	interruptedRecords []interruptedRecord
 
-	admission  admissionState
-	spaceQueue spaceQueue
-	classSpace classSpace
-	allocator  *capacity.Allocator
-	growth     nodeGrowth
-	usage      nodeUsage
-	commit     commitState
-	reads      readQueue
-	sharing    sharingState
-	transfers  *transfer.Manager
-	mirrors    mirrorState
-	traffic    trafficMonitor
-	health     healthState
-	scrub      scrubSchedule
-	metrics    Metrics
+	admission        admissionState
+	spaceQueue       spaceQueue
+	classSpace       classSpace
+	allocator        *capacity.Allocator
+	growth           nodeGrowth
+	usage            nodeUsage
+	commit           commitState
+	reads            readQueue
+	sharing          sharingState
+	transfers        *transfer.Manager
+	mirrors          mirrorState
+	repairPreemption repairPreemption
+	traffic          trafficMonitor
+	health           healthState
+	scrub            scrubSchedule
+	metrics          Metrics
 
 	verificationCount uint32
 	nextLoadTime      time.Duration

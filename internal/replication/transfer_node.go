@@ -84,6 +84,9 @@ func (p transferPeer) IsDisconnected(now, callSilence time.Duration) bool {
 }
 
 func (p transferPeer) GetLogLoad() (time.Duration, float64) {
+	if p.isRepairPreempted(p.engine.getTime()) {
+		return LossWindow, 0 // A long queue, and no rate of which a backfill could get a share.
+	}
 	return p.sender.flow.GetQueueDelay(), p.sender.flow.GetBytesPerSecond()
 }
 

@@ -4036,3 +4036,10 @@
     - file: internal/replication/overtaking.go
       old: "w.handle == earlier.handle && "
       new: ""
+- name: backfill-ignores-late-log-of-other-nodes
+  rule: Late writes preempt the backfills of every node of their region
+  test: TestLateLogPreemptsTheBackfillsOfEveryNode
+  edits:
+    - file: internal/coordinator/poll.go
+      old: "request.LateRegions = n.region.listLateRegions(now)"
+      new: ""

@@ -10,6 +10,7 @@ import (
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
@@ -182,28 +183,58 @@ func (c *scenario) fillLargeGroup(name string) {
 	}
 }
 
-// The nodes of north are refilled over the link that carries the log.
+// startBackfills refills the nodes of north at the guaranteed bandwidth. It returns connections to
+// volumes whose standbys are cut off, so that their log takes the same link.
+func (c *scenario) startBackfills() []*connection {
+	c.backfillRate = 256 << 20
+	c.restartWithGuarantee()
+	connections := c.connectToNewVolumes(slices.Repeat([]int{west}, 16)...)
+	for index := range 4 {
+		c.fillLargeGroup(fmt.Sprint("large", index))
+	}
+	c.task.SleepFor(lossWindow)
+	c.network.wanBytesPerSecond = guaranteedBytesPerSecond
+	for _, n := range c.listNodesOfRegion(north) {
+		n.killProcess()
+		n.replaceDisk(vfs.NewMemory())
+		c.beginOutage(n, 0)
+	}
+	c.waitUntilTrue("a backfill runs", func() bool { return c.countBackfilledBytes() > 2<<20 })
+	c.blockRegionSessions(west)
+	return connections
+}
+
+func (c *scenario) countBackfilledBytes() (byteCount uint64) {
+	for _, n := range c.listNodesOfRegion(north) {
+		if n.instance != nil {
+			byteCount += n.instance.engine.GetMetrics().BackfilledBytes
+		}
+	}
+	return byteCount
+}
+
 func TestLossWindowHoldsAtTheGuaranteeBesideBackfills(t *testing.T) {
 	runScenario(t, 2, time.Minute, func(c *scenario) {
-		c.backfillRate = 256 << 20
-		c.restartWithGuarantee()
-		connections := c.connectToNewVolumes(slices.Repeat([]int{west}, 16)...)
-		for index := range 4 {
-			c.fillLargeGroup(fmt.Sprint("large", index))
-		}
-		c.task.SleepFor(lossWindow)
-		c.network.wanBytesPerSecond = guaranteedBytesPerSecond
-		for _, n := range c.listNodesOfRegion(north) {
-			n.killProcess()
-			n.replaceDisk(vfs.NewMemory())
-			c.beginOutage(n, 0)
-		}
-		c.waitUntilTrue("a backfill runs", func() bool {
-			return c.standby.instance != nil && c.standby.instance.store.GetUsage().LiveBytes > 2<<20
-		})
-		c.blockRegionSessions(west)
-		c.submitBurst(connections, 2*lossWindow)
+		c.submitBurst(c.startBackfills(), 2*lossWindow)
 		c.requireLossWindowFor(3 * lossWindow)
+	})
+}
+
+// The log of one node of east is held back, and the other node has none.
+func TestLateLogPreemptsTheBackfillsOfEveryNode(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		writing := c.startBackfills()[0]
+		c.blockSessions(func(from *endpoint) bool {
+			return from.node == writing.instance.node && from.lane == replication.LaneLog && from.remote.node.region != east
+		})
+		c.submitWrite(writing, 0)
+		c.task.SleepFor(time.Second)
+		startBytes := c.countBackfilledBytes()
+		c.task.SleepFor(time.Second)
+		if byteCount := c.countBackfilledBytes() - startBytes; byteCount > guaranteedBytesPerSecond*2/3 {
+			c.reportFailure("the backfills copied %d bytes in a second, expected at most 2/3 of the guarantee", byteCount)
+		}
+		c.network.isSessionBlocked = nil
 	})
 }
 

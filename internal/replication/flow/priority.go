@@ -34,3 +34,6 @@ func (l *Link) ShouldDeferDuplicate(backlog RegionBacklog, standbyLag, now time.
 	isLate := backlog.standbyAge > BudgetTime || backlog.standbyAge > 0 && isBusy
 	return isLate && standbyLag < backlog.standbyAge+SilenceTimeout
 }
+
+// IsLate reports whether the oldest write has waited for longer than a saturated link explains.
+func (b RegionBacklog) IsLate() bool { return SilenceTimeout < b.age }
