@@ -17,7 +17,7 @@ import (
 
 const (
 	guaranteedBytesPerSecond = 4_000_000
-	maxExposureTime          = 3500 * time.Millisecond
+	maxExposureTime          = 2500 * time.Millisecond
 	burstWriteBytes          = 8 * store.BlockSizeBytes
 )
 
@@ -101,7 +101,7 @@ func TestLossWindowHoldsAtTheGuaranteeFromIdle(t *testing.T) {
 					c.blockRegionSessions(north)
 				}
 				c.submitBurst(connections, 2*lossWindow)
-				c.requireExposure(1250 * time.Millisecond) // The default permits less.
+				c.requireExposure(900 * time.Millisecond) // The default permits less.
 				c.requireLossWindowFor(3 * lossWindow)
 			})
 		})
@@ -157,13 +157,13 @@ func TestLossWindowHoldsAtTheGuaranteeWhileANodeJoins(t *testing.T) {
 		}
 		c.network.wanBytesPerSecond = guaranteedBytesPerSecond
 		c.submitBurst(slices.Concat(connections, joinedConnections), 2*lossWindow)
-		c.requireExposure(2 * time.Second)
+		c.requireExposure(1500 * time.Millisecond)
 		c.requireLossWindowFor(3 * lossWindow)
 
 		c.network.isCallLost = nil
 		c.task.SleepFor(3 * lossWindow)
 		c.submitBurst(joinedConnections, lossWindow)
-		c.requireExposure(time.Second)
+		c.requireExposure(700 * time.Millisecond)
 		c.requireLossWindowFor(2 * lossWindow)
 	})
 }
@@ -241,7 +241,7 @@ func TestLateLogPreemptsTheBackfillsOfEveryNode(t *testing.T) {
 func TestBurstFromIdleWithinTheGuaranteeWaitsForNoOtherRegion(t *testing.T) {
 	runScenario(t, 2, time.Minute, func(c *scenario) {
 		c.restartWithGuarantee()
-		c.submitBurst(c.connectToNewVolumes(north, north, west, west), 1500*time.Millisecond)
+		c.submitBurst(c.connectToNewVolumes(north, north, west, west), time.Second)
 		c.task.SleepFor(2 * time.Second)
 		for _, n := range c.listNodesOfRegion(east) {
 			if count := n.instance.engine.GetMetrics().ThrottledWriteCount; count != 0 {
@@ -249,6 +249,37 @@ func TestBurstFromIdleWithinTheGuaranteeWaitsForNoOtherRegion(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The mirror sends the dead owner's writes only after a delay, and beside the other nodes' new log.
+func TestLossWindowHoldsAtTheGuaranteeWhenAnOwnerCrashes(t *testing.T) {
+	t.Parallel()
+	for _, nodesPerRegion := range []int{2, 3} {
+		t.Run(fmt.Sprint(nodesPerRegion, " nodes"), func(t *testing.T) {
+			runScenario(t, nodesPerRegion, time.Minute, func(c *scenario) {
+				c.restartWithGuarantee()
+				connections := c.connectToNewVolumes(slices.Repeat([]int{north}, 24)...)
+				c.waitUntilRepaired()
+				c.network.wanBytesPerSecond = guaranteedBytesPerSecond
+				owner, writes := connections[0].instance.node, c.submitBurst(connections, 3*lossWindow)
+				c.task.SleepFor(400 * time.Millisecond)
+				owner.killProcess()
+				c.beginOutage(owner, untilEnd)
+				var maxLag time.Duration
+				for endTime := c.now + 2*lossWindow; c.now < endTime; c.task.SleepFor(50 * time.Millisecond) {
+					writes = slices.DeleteFunc(writes, func(o *operation) bool { return o.isAcknowledged && c.hasLeftRegion(o) })
+					for _, o := range writes {
+						if o.isAcknowledged {
+							maxLag = max(maxLag, c.now-o.acknowledgeTime)
+						}
+					}
+				}
+				if t.Logf("maxLag=%s", maxLag); maxLag >= lossWindow {
+					c.reportFailure("a write was in no other region %s after its acknowledgement", maxLag)
+				}
+			})
+		})
+	}
 }
 
 // The new owner serves once another region has the unconfirmed log, which the guarantee bounds.

@@ -7,8 +7,9 @@ import "time"
 // the node's destinations, since a witness's link may have to carry every backlog.
 // journal/guaranteed-bandwidth.md has the argument.
 
-// guaranteeTime leaves the rest of LossWindow for resends and for the witness's takeover.
-const guaranteeTime = 3500 * time.Millisecond
+// guaranteeTime leaves the rest of LossWindow for a takeover. A mirror sends a crashed owner's writes
+// up to 2 s later than the owner would have, and the other nodes keep their shares meanwhile.
+const guaranteeTime = 2500 * time.Millisecond
 
 // Guarantee is a node's share of the guaranteed bandwidth. The zero value is no guarantee.
 type Guarantee struct {

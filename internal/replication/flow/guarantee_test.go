@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-const shareRate, shareBytes = 8_192_000, 28_672_000
+const shareRate, shareBytes = 8_192_000, 20_480_000
 
 func newGuaranteedNode() *Node {
 	node := &Node{}
