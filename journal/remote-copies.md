@@ -26,3 +26,14 @@ A fourth copy, and twice the traffic between regions. A drain replaces a full wi
 ## Tests
 
 `test/simulation/remote_copies_test.go` has a scenario for each choice. The random seeds create such groups and change their setting.
+
+## Existing synchronous volumes
+
+They have no `remote_copies`, and get 2 once the cluster has format version 4.
+
+| Option | Result |
+|---|---|
+| An upgrade step for each volume | The first design. A user who skips it has flushes that wait after one lost disk |
+| Treat a missing value as 2 | Not built. Every such volume would be `degraded` at once, and without space for good |
+| A setting in `cluster.yaml` to decline | Not built. 91abe14 refuses an unknown key, so it could not be set before the upgrade |
+| **The planner sets it for one group of each witness's node at a time, if the copy fits within 85%** | Chosen. `--remote-copies 1` is accepted during the upgrade, and declines it |

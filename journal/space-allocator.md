@@ -54,3 +54,29 @@ growth reserve is whole before any write is refused. Before an eviction it frees
 
 Only the controller evicts it, so a fast writer filled the node first and got `ENOSPC`. Such a write now waits, for up to
 15 s after the last eviction.
+
+## Fetches and catch-ups
+
+A recovery's fetch, an unpinned catch-up and a witness's backfill had two counters, and neither saw the other or a first copy.
+All of them now hold reservations (`transfer/reservation.go`). Only the fetch's limit comes from the controller.
+
+A first copy that waits for its reservation asks for a new estimate every 10 s. The live log overwrites the blocks of its
+hole, so its first estimate would otherwise wait for space that it no longer needs.
+
+## The documented size
+
+Six nodes of 512 MiB on four shared cores held 96 volumes with 731 MiB, which is 1.4 times the data in each region and 84% of
+its usable space. East was killed under 4,000 overwritten blocks/s, with a `rebuild_delay` of 60 s. Overwritten blocks
+raised the measured size to 768 MiB, or 88%, so the inflation was 5% and not the expected 3%. Each row is one run of 200 s.
+
+| Change | `ENOSPC` | Volumes without a standby, of 108 |
+|---|---|---|
+| None | After about 170 s | 18 to 22 were evicted |
+| The allocator, and eviction at 94% | None | 14 |
+| The witness's node as a last resort, if its assigned copies stay within 88% | None | 2 |
+| The witness's node before any node above 85%, up to 90% | None | 0 |
+
+The controller added a group's whole size to the live bytes of its witness's node, which already included most of it as log.
+It then either found no node, or chose another one while the witness kept its log, which took one node to 91%.
+It now plans such a copy without the node's `witness_log_bytes`, and leaves the measurement to the node's reservation.
+The first version took all unassigned live bytes for logs, and planned a copy on a node that other data had filled.

@@ -20,6 +20,7 @@ type classSpace struct {
 	// isBackfillPaused means that updateBackfillSpace last returned 0 for the class.
 	isBackfillPaused [capacity.ClassCount]bool
 	optionalCopies
+	witnessLogs       witnessLogs
 	witnessEviction   witnessEviction
 	withdrawal        reserveWithdrawal
 	isFilesystemShort bool
@@ -27,6 +28,7 @@ type classSpace struct {
 
 func (e *Engine) updateSpaceState() {
 	e.measureClasses()
+	e.measureWitnessLogs()
 	e.updateWitnessEviction()
 	e.startEviction()
 	e.logFastestGrower()
@@ -73,6 +75,35 @@ func (e *Engine) measureClasses() {
 			} else if g.metadata.Record.FindFollower(e.options.NodeName).GetRole() != wire.Role_ROLE_MIRROR {
 				s.usage.WitnessBytes += dataBytes[index]
 			}
+		}
+	})
+}
+
+// witnessLogs is the size of the logs that the node holds for absent standbys. A copy of such a
+// group adds only what its log lacks.
+type witnessLogs struct {
+	sizeBytes           uint64
+	nextMeasurementTime time.Duration
+}
+
+func (e *Engine) measureWitnessLogs() {
+	logs, now := &e.classSpace.witnessLogs, e.getTime()
+	if now < logs.nextMeasurementTime {
+		return
+	}
+	witnesses := slices.DeleteFunc(slices.Clone(e.getRoleIndex().witnesses), func(g *group) bool {
+		return g.end == 0 || g.holdsRemoteCopy() || g.membership.GetRole() != wire.Role_ROLE_WITNESS
+	})
+	if len(witnesses) == 0 {
+		*logs = witnessLogs{nextMeasurementTime: now + loadInterval}
+		return
+	}
+	logs.nextMeasurementTime = math.MaxInt64
+	e.scheduler.SpawnTask(func(task *eventloop.Task) {
+		dataBytes, _ := e.estimateDataBytes(task, witnesses) // After an error, some sizes are outdated.
+		*logs = witnessLogs{nextMeasurementTime: now + loadInterval}
+		for _, sizeBytes := range dataBytes {
+			logs.sizeBytes += sizeBytes
 		}
 	})
 }

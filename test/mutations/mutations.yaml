@@ -3215,6 +3215,34 @@
     - file: internal/replication/space_reserve.go
       old: "case s != o.standby ||"
       new: "case true ||"
+- name: upgrade-starts-every-second-remote-copy
+  rule: After an upgrade, a node builds one second remote copy at a time
+  test: TestUpgradeAddsOneSecondRemoteCopyAtATime
+  edits:
+    - file: internal/coordinator/synchronous_default.go
+      old: "p.isBuildingWitnessCopy(n) || "
+      new: "p.isBuildingWitnessCopy(n) && false || "
+- name: upgrade-requires-copy-without-space
+  rule: After an upgrade, a second remote copy takes only free space
+  test: TestUpgradeAddsSecondRemoteCopyOnlyFromFreeSpace
+  edits:
+    - file: internal/coordinator/synchronous_default.go
+      old: " || !p.CanStoreFurtherCopy(n.record.Name, g.record)"
+      new: ""
+- name: witness-log-counted-twice
+  rule: A copy on a witness's node needs no space for what the witness's log holds
+  test: TestWitnessCompletesItsLogToACopy
+  edits:
+    - file: internal/coordinator/placement/capacity.go
+      old: " || b.canCompleteLog(n, record)"
+      new: ""
+- name: rebuilt-standby-evicted-early
+  rule: A rebuilt standby stays while no write fails because of it
+  test: TestOverwritesSucceedOnNearlyFullRebuiltStandby
+  edits:
+    - file: internal/replication/eviction.go
+      old: "limit = capacity.FollowerLimit"
+      new: "limit = capacity.LastResortLimit"
 - name: marginal-mirror-copy-rebuilt
   rule: A node that has dropped a mirror's copy starts new ones below a lower limit
   test: TestMarginalMirrorCopyIsNotRebuiltAfterItsEviction

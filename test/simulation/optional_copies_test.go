@@ -134,3 +134,17 @@ func TestRegionWaitsForFormerStandbyThatItsOwnerHasNotReached(t *testing.T) {
 		})
 	}
 }
+
+// The node's live bytes and the group's size sum to over 100%, but the log already has five sixths of the group.
+func TestWitnessCompletesItsLogToACopy(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		volumes := c.useLargeGroup(30)
+		c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
+		c.fillNodeExactly(c.witness, 50)
+		c.cutRegionPower(north, untilEnd)
+		c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_FAILED)
+		c.applyToVolumes(c.group, nbd.CommandWrite, volumes[:len(volumes)*5/6])
+		c.cluster.Timeouts.RebuildDelay = 10 * time.Second
+		c.waitUntilTrue("the copy is rebuilt", func() bool { return c.hasWholeLog(c.witness) })
+	})
+}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -42,9 +43,8 @@ func (b *Batch) getFill(n *candidate, added *wire.GroupRecord) float64 {
 			liveBytes = 0 // They may include this former standby's copy.
 		}
 	}
-	chosenBytes := n.chosenLoads[wire.Role_ROLE_STANDBY].DataBytes + n.reservedBytes
 	addedBytes := b.fleet.GetGroupLoad(added.GetId()).DataBytes
-	return float64(max(liveBytes, n.getAssignedBytes())+chosenBytes+addedBytes) / n.getCapacity()
+	return float64(max(liveBytes, n.getAssignedBytes())+n.getChosenBytes()+addedBytes) / n.getCapacity()
 }
 
 // sumIncomingBytes returns what the first copies to n have yet to transfer.
@@ -71,11 +71,35 @@ func (b *Batch) sumIncomingBytes(n *candidate) (sum int64) {
 }
 
 // CanStoreCopy reports whether the node called name stays within capacity.CopyLimit
-// with a copy of the group of record.
+// with a copy of the group of record, or can complete its log of that group.
 func (b *Batch) CanStoreCopy(name string, record *wire.GroupRecord) bool {
 	n := b.candidates[name]
 	return !n.Status.IsFull && !n.Status.IsFirstCopyPaused &&
-		b.getFill(n, record) <= capacity.CopyLimit.GetFraction()
+		(b.getFill(n, record) <= capacity.CopyLimit.GetFraction() || b.canCompleteLog(n, record))
+}
+
+// canCompleteLog reports whether n is the witness for an absent standby, and the best node for the
+// copy. In a long outage the log can grow to the group's size, which the live bytes then include, and a
+// copy on another node would store that data twice. The node reserves what the copy really adds.
+func (b *Batch) canCompleteLog(n *candidate, record *wire.GroupRecord) bool {
+	isWitness := record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember().GetNode() == n.record.Name
+	if !isWitness || b.fleet.groups[record.Id] == nil || b.observer.ObserveGroup(record.Id).Status.GetIsStandbyCurrent() {
+		return false
+	}
+	logBytes, addedBytes := int64(n.Status.GetWitnessLogBytes()), b.fleet.GetGroupLoad(record.Id).DataBytes
+	resultBytes := max(int64(n.Status.GetLiveBytes())-logBytes, n.getAssignedBytes()) + n.getChosenBytes() + addedBytes
+	mayHoldHalf := logBytes >= addedBytes/2
+	hasSpareSpace := func(listed *node) bool {
+		other := b.candidates[listed.record.Name]
+		return other.IsAvailable && b.getFill(other, record) <= capacity.FurtherCopyLimit.GetFraction()
+	}
+	return mayHoldHalf && float64(resultBytes)/n.getCapacity() <= capacity.RefusalLimit.GetFraction() &&
+		!slices.ContainsFunc(b.fleet.regionNodes[n.record.Region], hasSpareSpace)
+}
+
+// getChosenBytes returns the copies of this batch, and of those that are being committed.
+func (n *candidate) getChosenBytes() int64 {
+	return n.chosenLoads[wire.Role_ROLE_STANDBY].DataBytes + n.reservedBytes
 }
 
 // CanStoreFurtherCopy is CanStoreCopy for a second remote copy, with capacity.FurtherCopyLimit.
