@@ -436,6 +436,8 @@ A rebuilt standby is now evicted at 94% instead of 89%. These changes have had n
 | `TestRebuiltCopyIsKeptOnceItHasTheOnlyRemoteCopyOfARange`, `TestRebuiltCopyIsKeptWhileItsOwnerIsSilent` | Fill the node to 95% instead of 90%. At 90% they would pass without their rules |
 | `TestOverwritesSucceedAfterEviction` | Is `TestOverwritesSucceedOnNearlyFullRebuiltStandby`, with the same workload, and requires success |
 | `TestFastWriterGetsTheSpaceOfAWitnessCopy` | Requires the success of every write, and so repeats none |
+| The mutation `first-copy-resumes-at-once` | Names the new `TestPausedBackfillResumesOnlyWhenAReplyFits`. Its scenario is unchanged, but that copy now waits for a reservation and never reaches the rule |
+| `TestUnpinnedCandidateAppliesItsTrimsFirstAndReservesTheirSpace` | Reads the same sum from the allocator |
 | The record of `startTestMirror` | Has a standby. Without one the mirror's copy is the group's second, which stays up to 89% |
 
 ## Statistics of volumes

@@ -1667,7 +1667,8 @@
       new: "if true ||"
 - name: first-copy-resumes-at-once
   rule: A paused first copy resumes only when a whole reply fits
-  test: TestPausedFirstCopyStaysPausedWhileNoReplyFits
+  package: ./internal/replication
+  test: TestPausedBackfillResumesOnlyWhenAReplyFits
   edits:
     - file: internal/replication/space_classes.go
       old: " || *isPaused && freeBytes < transfer.BackfillCommitBytes"
@@ -3229,6 +3230,22 @@
     - file: internal/coordinator/synchronous_default.go
       old: " || !p.CanStoreFurtherCopy(n.record.Name, g.record)"
       new: ""
+- name: first-copy-reserves-nothing
+  rule: A first copy inserts nothing until it has reserved all of its space
+  package: ./internal/replication/transfer
+  test: TestFirstCopyWaitsForTheSpaceOfAFetch
+  edits:
+    - file: internal/replication/transfer/reservation.go
+      old: "return !b.isAwaitingReservation"
+      new: "return true"
+- name: waiting-copy-keeps-its-estimate
+  rule: A first copy that waits for space renews its estimate
+  package: ./internal/replication/transfer
+  test: TestWaitingFirstCopyRenewsItsEstimate
+  edits:
+    - file: internal/replication/transfer/reservation.go
+      old: "min(hole.RemainingBytes, uint64(holeBytes))"
+      new: "max(hole.RemainingBytes, uint64(holeBytes))"
 - name: witness-log-counted-twice
   rule: A copy on a witness's node needs no space for what the witness's log holds
   test: TestWitnessCompletesItsLogToACopy
