@@ -3,6 +3,7 @@ package reconciler
 import (
 	"slices"
 
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/replicaset"
 )
 
@@ -121,7 +122,7 @@ func (p *planner) chooseCopyNode(region, waitingNode string) string {
 	}
 	name := p.cluster.FindCopyNode(region)
 	if name == "" {
-		p.addBlockedReason(waitingNode, "a new standby waits, because %s", p.describeMissingSpace(region))
+		p.addBlockedReason(waitingNode, "a new standby waits, because %s", p.describeMissingSpace(region, capacity.CopyLimit))
 	}
 	return name
 }

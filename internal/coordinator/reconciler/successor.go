@@ -1,6 +1,9 @@
 package reconciler
 
-import "github.com/epochvol/epochvol/internal/replicaset"
+import (
+	"github.com/epochvol/epochvol/internal/capacity"
+	"github.com/epochvol/epochvol/internal/replicaset"
+)
 
 // assignSuccessor gives a group that is leaving its owner's node a mirror with a full copy,
 // whatever Policy.MirrorContent is. If that is not the present mirror, it begins as a learner.
@@ -18,7 +21,7 @@ func (p *planner) assignSuccessor(slot *Slot) {
 		}
 		slot.findAssignment(name).IsSuccessor = true
 	case p.hasAvailableNode(p.Owner.Region):
-		p.addBlockedReason(p.Owner.Node, "a new owner waits, because %s", p.describeMissingSpace(p.Owner.Region))
+		p.addBlockedReason(p.Owner.Node, "a new owner waits, because %s", p.describeMissingSpace(p.Owner.Region, capacity.CopyLimit))
 	default:
 		p.addBlockedReason(p.Owner.Node, "a new owner waits, because %s", describeMissingNode(p.Owner.Region))
 	}

@@ -150,9 +150,9 @@ func (p *planner) addBlockedReason(nodeName, format string, arguments ...any) {
 	p.blockedReasons = append(p.blockedReasons, reason)
 }
 
-func (p *planner) describeMissingSpace(region string) string {
+func (p *planner) describeMissingSpace(region string, limit capacity.Percent) string {
 	return fmt.Sprintf("no available node of region %s has room for its %s within %d%% of the node's capacity. %s",
-		region, humanize.IBytes(uint64(p.DataBytes)), capacity.CopyLimit, SpaceAdvice)
+		region, humanize.IBytes(uint64(p.DataBytes)), limit, SpaceAdvice)
 }
 
 func describeMissingNode(region string) string {

@@ -3,6 +3,7 @@ package reconciler
 import (
 	"time"
 
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/replicaset"
 )
 
@@ -111,9 +112,12 @@ func (p *planner) chooseWitnessCopyNode(t remoteTarget) string {
 		return ""
 	}
 	name := p.cluster.FindCopyNode(witness.Region)
+	if name != "" && !p.cluster.CanStoreCopy(name, replicaset.Witness) {
+		name = "" // The node has room for a standby, but would soon evict this copy.
+	}
 	if name == "" && !p.hasUrgentWait() {
 		p.addBlockedReason(witness.Node, "the second remote copy waits, because %s, or set --remote-copies 1",
-			p.describeMissingSpace(witness.Region))
+			p.describeMissingSpace(witness.Region, capacity.FurtherCopyLimit))
 	}
 	return name
 }
