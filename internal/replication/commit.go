@@ -77,6 +77,7 @@ func (e *Engine) startCommit(now time.Duration) {
 	}
 	e.addPositionsToCommit()
 	c.follower.recordCommitStart(len(c.owners) > 0, now)
+	c.pacer.recordCommitStart()
 	owners, receivers, callbacks := c.owners, c.receivers, c.callbacks
 	mirrorBytes := c.mirrorBytes
 	for _, callback := range c.startCallbacks {
@@ -85,7 +86,6 @@ func (e *Engine) startCommit(now time.Duration) {
 	c.resetForStart(now)
 	for _, o := range owners {
 		o.isAwaitingCommit, o.committing = false, o.appended
-		c.pacer.recordWriter(o.group.id, e.tickCount)
 		o.mirror.scheduleSend()
 		o.mirrorLearner.scheduleSend()
 	}

@@ -8,8 +8,9 @@ import (
 
 // A commit has a fixed cost: two durable writes, a batch for each mirror, and their thread wakeups.
 // On a fast disk it ends before a second write arrives, so each write would pay that cost alone.
-// While many groups write, commits therefore start at intervals. A few writers are not delayed,
-// since their next writes may wait for this commit. journal/cpu.md has the measurements.
+// While many groups write, commits therefore start at intervals. That would limit the rate of a client
+// whose next write waits for this commit, so it applies neither to few writers nor to a group that is in
+// nearly every commit. journal/cpu.md has the measurements.
 
 const (
 	// The interval is commitIntervalPerWriter for each group that wrote during the last tick.
@@ -18,6 +19,9 @@ const (
 	minPacedWriterCount, maxPacedWriterCount = 20, 100
 	// The fixed cost is a small part of a commit of maxPacedBytes, which therefore starts at once.
 	maxPacedBytes = 256 << 10
+	// A group's score rises by 1 in each commit that has it, and falls by missedCommitPenalty in each
+	// other one. From minContinuousScore on, its writes start a commit at once.
+	missedCommitPenalty, minContinuousScore, maxContinuousScore = 4, 8, 16
 )
 
 // commitPacer computes the minimum interval between the starts of two commits.
@@ -27,10 +31,33 @@ type commitPacer struct {
 	tickCount uint64
 	// interval results from the previous tick.
 	interval time.Duration
-	timer    workTimer
+	// commitCount counts the commits with an owner's record, including the next one if hasWriter is set.
+	commitCount uint64
+	hasWriter   bool
+	// hasContinuousWriter means that the next commit has a group with minContinuousScore.
+	hasContinuousWriter bool
+	timer               workTimer
 }
 
-func (p *commitPacer) recordWriter(id store.GroupID, tickCount uint64) {
+// commitScore is the score of one group after the commit with commitNumber.
+type commitScore struct{ value, commitNumber uint64 }
+
+// addWriter adds a group to the next commit, once.
+func (p *commitPacer) addWriter(id store.GroupID, score *commitScore, tickCount uint64) {
+	p.countWriter(id, tickCount)
+	if !p.hasWriter {
+		p.hasWriter = true
+		p.commitCount++
+	}
+	penalty := missedCommitPenalty * (p.commitCount - 1 - score.commitNumber)
+	value := min(score.value-min(penalty, score.value)+1, maxContinuousScore)
+	*score = commitScore{value, p.commitCount}
+	p.hasContinuousWriter = p.hasContinuousWriter || value >= minContinuousScore
+}
+
+func (p *commitPacer) recordCommitStart() { p.hasWriter, p.hasContinuousWriter = false, false }
+
+func (p *commitPacer) countWriter(id store.GroupID, tickCount uint64) {
 	p.advanceToTick(tickCount)
 	if p.writers == nil {
 		p.writers = map[store.GroupID]struct{}{}
@@ -43,7 +70,7 @@ func (p *commitPacer) recordWriter(id store.GroupID, tickCount uint64) {
 // getInterval returns the interval before a commit with pendingBytes of the owners' records.
 func (p *commitPacer) getInterval(pendingBytes int, tickCount uint64) time.Duration {
 	p.advanceToTick(tickCount)
-	if pendingBytes >= maxPacedBytes {
+	if pendingBytes >= maxPacedBytes || p.hasContinuousWriter {
 		return 0
 	}
 	return p.interval
