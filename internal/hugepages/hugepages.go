@@ -11,6 +11,7 @@ import (
 	"bytes"
 	"context"
 	"os"
+	"runtime/debug"
 	"time"
 	"unsafe"
 
@@ -61,19 +62,33 @@ func collapseMappings(ctx context.Context) {
 	if err != nil {
 		return
 	}
+	status, err := process.Stat()
+	if err != nil {
+		return
+	}
+	absentLimit := computeAbsentLimit(int64(status.ResidentMemory()), debug.SetMemoryLimit(-1))
 	mappings, _ := process.ProcMaps()
 	for _, mapping := range mappings {
 		if mapping.Inode == 0 && mapping.Perms.Write && mapping.Perms.Private {
-			collapseResidentRanges(ctx, mapping.StartAddr, mapping.EndAddr)
+			collapseResidentRanges(ctx, mapping.StartAddr, mapping.EndAddr, absentLimit)
 		}
 	}
 }
 
-// collapseResidentRanges collapses each aligned range between start and end that is nearly resident.
-func collapseResidentRanges(ctx context.Context, start, end uintptr) {
+// computeAbsentLimit returns the pages that one collapse may allocate. Go does not count them, and near
+// its memory limit they are the ones that it has just returned.
+func computeAbsentLimit(residentBytes, limitBytes int64) int {
+	if residentBytes > limitBytes-limitBytes/4 {
+		return 0
+	}
+	return maxAbsentPageCount
+}
+
+// collapseResidentRanges collapses each aligned range from start to end that lacks at most absentLimit pages.
+func collapseResidentRanges(ctx context.Context, start, end uintptr, absentLimit int) {
 	address := (start + hugePageBytes - 1) / hugePageBytes * hugePageBytes
 	for startTime := time.Now(); address+hugePageBytes <= end && ctx.Err() == nil; address += hugePageBytes {
-		if countAbsentPages(address) <= maxAbsentPageCount {
+		if countAbsentPages(address) <= absentLimit {
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, hugePageBytes, unix.MADV_COLLAPSE)
 		}
 		if busyTime := time.Since(startTime); busyTime >= maxBusyTime {

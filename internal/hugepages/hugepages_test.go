@@ -27,9 +27,14 @@ func TestOnlyNearlyResidentRangeIsCollapsed(t *testing.T) {
 		t.Fatal(err)
 	}
 
+	start, end := getAddress(dense)-1, getAddress(sparse)+hugePageBytes
+	collapseResidentRanges(t.Context(), start, end, computeAbsentLimit(900, 1000))
+	if count := countAbsentPages(getAddress(dense)); count != maxAbsentPageCount {
+		t.Errorf("near the memory limit, the dense range lacks %d pages, expected %d", count, maxAbsentPageCount)
+	}
 	// The kernel refuses a collapse while it has no free huge page.
 	for attempt := 0; attempt < 100 && countAbsentPages(getAddress(dense)) > 0; attempt++ {
-		collapseResidentRanges(t.Context(), getAddress(dense)-1, getAddress(sparse)+hugePageBytes)
+		collapseResidentRanges(t.Context(), start, end, computeAbsentLimit(500, 1000))
 	}
 	if count := countAbsentPages(getAddress(dense)); count != 0 || dense[pageBytes] != 1 {
 		t.Errorf("the dense range lacks %d pages and holds %d, expected 0 and 1", count, dense[pageBytes])
