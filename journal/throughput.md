@@ -37,7 +37,9 @@ so 32 volumes at depth 16, which batch well, cost 41 µs a block, and 1 MiB writ
 | A 100 µs scheduler slice for the node's threads | | | No result: the host throttled the disk in that run |
 | No mirror | 95 | 4.0 / 11.3 | See mirror.md |
 
-**Group-commit timing** therefore stays the simplest: the next commit starts when the last ends. Wrong guess: that a minimum interval
+[cpu.md](cpu.md) later adopted both an interval and huge pages, with a more precise method.
+
+**Group-commit timing** therefore stayed the simplest: the next commit starts when the last ends. Wrong guess: that a minimum interval
 would cut the fixed cost. Under load the disk already stretches a cycle to about 2 ms, so an interval below that changes nothing.
 
 Wrong guess: that the runs were slow because new segment files make `fdatasync` wait for the filesystem's journal. After 30 s of warm-up, on
