@@ -146,6 +146,20 @@ func (h *harness) finishDueWork() {
 }
 
 // checkNodes recomputes the summaries and the sizes of the nodes in memory.
+// checkLeaf compares a reference with its page, since a patch changes the reference by differences.
+func (h *harness) checkLeaf(leaf leafReference) {
+	if !leaf.hasPage() || leaf.isStale() {
+		return
+	}
+	versions, err := leaf.decodeBody(nil, h.pages[leaf.page].Body, allBlocks)
+	h.requireNoError(err)
+	expected := summarizeLeaf(h.tree.Volume, versions)
+	expected.firstBlock, expected.page = leaf.firstBlock, leaf.page
+	if expected.maxSequence = max(expected.maxSequence, leaf.maxSequence); leaf != expected {
+		h.t.Fatalf("leaf has reference %+v, expected %+v", leaf, expected)
+	}
+}
+
 func (h *harness) checkNodes() {
 	var memoryBytes, dirtyBytes int
 	var checkNode func(n *node)
@@ -163,6 +177,9 @@ func (h *harness) checkNodes() {
 		}
 		memoryBytes += c.getMemoryBytes()
 		dirtyBytes += int(codec.ConvertToInteger(n.isDirty())) * c.getMaxPageBytes()
+		for _, leaf := range c.leaves {
+			h.checkLeaf(leaf)
+		}
 		for _, child := range c.children {
 			checkNode(child)
 		}

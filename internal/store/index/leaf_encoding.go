@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
-	"slices"
 
 	"github.com/epochvol/epochvol/internal/store/codec"
 	"github.com/epochvol/epochvol/internal/store/log"
@@ -17,49 +16,111 @@ var errInvalidLeaf = fmt.Errorf("%w: invalid list of versions", codec.ErrInconsi
 // which is a single output of appendVersions.
 const leafPrefix = "\x01\x00\x00"
 
-// appendLeaf divides versions into sections of sectionVersionCount, so that a lookup decodes only
-// one of them. All versions of a block are in one section, which is encoded by appendVersions.
+// leafEncoder divides a leaf into sections, so that a lookup decodes only one of them. All versions
+// of a block are in one section, which is encoded by appendVersions.
 //
 //	leafPrefix directoryBytes {blockDifference sectionBytes}... section...
 //
 // The directory has integers. blockDifference leads from a section's first block to the next one's,
 // with 0 for the first block of the first section, and MaxBlockCount after the last section.
-func appendLeaf(output []byte, versions []Version, sectionVersionCount int) []byte {
-	directory, bodyStart := make([]byte, 0, 128), len(output)
-	for block := uint64(0); len(versions) > 0; {
-		count, sectionStart := roundUpToExtent(versions, min(sectionVersionCount, len(versions))), len(output)
-		output, versions = appendVersions(output, versions[:count]), versions[count:]
-		nextBlock := uint64(MaxBlockCount)
-		if len(versions) > 0 {
-			nextBlock = versions[0].Block
-		}
-		directory = codec.AppendIntegers(directory, nextBlock-block, uint64(len(output)-sectionStart))
-		block = nextBlock
+type leafEncoder struct {
+	// directory lacks the entry of the last section, which starts at lastBlock and at lastIndex of sections.
+	directory, sections []byte
+	lastBlock           uint64
+	lastIndex           int
+}
+
+func (e *leafEncoder) resetEncoder() {
+	*e = leafEncoder{directory: e.directory[:0], sections: e.sections[:0]}
+}
+
+// endSection ends the last section, if there is one, before nextBlock.
+func (e *leafEncoder) endSection(nextBlock uint64) {
+	if len(e.sections) > 0 {
+		e.directory = codec.AppendIntegers(e.directory, nextBlock-e.lastBlock, uint64(len(e.sections)-e.lastIndex))
+		e.lastBlock, e.lastIndex = nextBlock, len(e.sections)
 	}
-	return slices.Insert(output, bodyStart, codec.AppendByteString([]byte(leafPrefix), directory)...)
+}
+
+func (e *leafEncoder) addEncodedSection(firstBlock uint64, body []byte) {
+	e.endSection(firstBlock)
+	e.sections = append(e.sections, body...)
+}
+
+// addVersions adds sections of sectionVersionCount. The last one takes a remainder of less than half of that.
+func (e *leafEncoder) addVersions(versions []Version, sectionVersionCount int) {
+	for len(versions) > 0 {
+		count := len(versions)
+		if count >= sectionVersionCount+sectionVersionCount/2 {
+			count = roundUpToExtent(versions, sectionVersionCount)
+		}
+		e.endSection(versions[0].Block)
+		e.sections, versions = appendVersions(e.sections, versions[:count]), versions[count:]
+	}
+}
+
+// appendBody ends the leaf.
+func (e *leafEncoder) appendBody(output []byte) []byte {
+	e.endSection(MaxBlockCount)
+	return append(codec.AppendByteString(append(output, leafPrefix...), e.directory), e.sections...)
+}
+
+// appendLeaf encodes a whole leaf.
+func (e *leafEncoder) appendLeaf(output []byte, versions []Version, sectionVersionCount int) []byte {
+	e.resetEncoder()
+	e.addVersions(versions, sectionVersionCount)
+	return e.appendBody(output)
+}
+
+// sectionReader reads the sections of a leaf in order.
+type sectionReader struct {
+	directory codec.Decoder
+	sections  []byte
+	nextBlock uint64
+}
+
+// leafSection has all versions of its blocks.
+type leafSection struct {
+	blocks Range
+	body   []byte
+}
+
+// newSectionReader requires that body starts with leafPrefix.
+func newSectionReader(body []byte) sectionReader {
+	r := sectionReader{directory: codec.Decoder{Data: body[len(leafPrefix):]}}
+	d := &r.directory
+	directoryBytes := d.ReadCount(1)
+	d.Data, r.sections = d.Data[:directoryBytes], d.Data[directoryBytes:]
+	return r
+}
+
+func (r *sectionReader) hasNext() bool { return r.nextBlock < MaxBlockCount }
+
+func (r *sectionReader) readSection() (section leafSection, err error) {
+	section.blocks = Range{r.nextBlock, r.nextBlock + r.directory.ReadInteger()}
+	sectionBytes := r.directory.ReadInteger()
+	if r.directory.Err != nil || sectionBytes > uint64(len(r.sections)) {
+		return section, errInvalidLeaf
+	}
+	section.body, r.sections, r.nextBlock = r.sections[:sectionBytes], r.sections[sectionBytes:], section.blocks.End
+	return section, nil
 }
 
 // decodeLeaf appends the part in bounds of the versions of body.
-func decodeLeaf(versions []Version, body []byte, bounds Range) (_ []Version, err error) {
-	body, hasSections := bytes.CutPrefix(body, []byte(leafPrefix))
-	if !hasSections {
+func decodeLeaf(versions []Version, body []byte, bounds Range) ([]Version, error) {
+	if !bytes.HasPrefix(body, []byte(leafPrefix)) {
 		return decodeVersions(versions, body, bounds)
 	}
-	d := codec.Decoder{Data: body}
-	directoryBytes := d.ReadCount(1)
-	d.Data, body = d.Data[:directoryBytes], d.Data[directoryBytes:]
-	for block := uint64(0); block < min(bounds.End, MaxBlockCount) && err == nil; {
-		block += d.ReadInteger()
-		sectionBytes := d.ReadInteger()
-		if d.Err != nil || sectionBytes > uint64(len(body)) {
-			return nil, errInvalidLeaf
+	for sections := newSectionReader(body); sections.hasNext() && sections.nextBlock < bounds.End; {
+		section, err := sections.readSection()
+		if err == nil && section.blocks.End > bounds.Start {
+			versions, err = decodeVersions(versions, section.body, bounds)
 		}
-		if block > bounds.Start {
-			versions, err = decodeVersions(versions, body[:sectionBytes], bounds)
+		if err != nil {
+			return nil, err
 		}
-		body = body[sectionBytes:]
 	}
-	return versions, err
+	return versions, nil
 }
 
 // appendVersions encodes each version relative to the one before it, or to zeros:

@@ -17,7 +17,7 @@ func drawDataVersion(random *rand.Rand, block uint64, sequence log.Sequence) Ver
 func encodeBothFormats(versions []Version, sectionVersionCount int) map[string][]byte {
 	return map[string][]byte{
 		"format=1": appendVersions(nil, versions),
-		"format=2": appendLeaf(nil, versions, sectionVersionCount),
+		"format=2": new(leafEncoder).appendLeaf(nil, versions, sectionVersionCount),
 	}
 }
 
@@ -50,7 +50,7 @@ func TestLeafDecodesEveryRange(t *testing.T) {
 }
 
 func TestTruncatedSectionIsInvalid(t *testing.T) {
-	body := appendLeaf(nil, []Version{MakeZeroRun(0, 2, 1), MakeZeroRun(2, 4, 2)}, 2)
+	body := new(leafEncoder).appendLeaf(nil, []Version{MakeZeroRun(0, 2, 1), MakeZeroRun(2, 4, 2)}, 2)
 	for length := len(leafPrefix) + 1; length < len(body); length++ {
 		if _, err := decodeLeaf(nil, body[:length], allBlocks); !errors.Is(err, errInvalidLeaf) {
 			t.Errorf("length=%d: err=%v, expected %v", length, err, errInvalidLeaf)

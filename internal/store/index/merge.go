@@ -32,6 +32,8 @@ type mergeScratch struct {
 	changes      buffer
 	leaf, run    []Version
 	bodies, body []byte
+	encoder      leafEncoder
+	patcher      leafPatcher
 }
 
 // mergeBatch reads the leaves of all merges in parallel, and writes their successors sequentially.
@@ -100,29 +102,23 @@ func (x *Index) readSources(merges []merge) error {
 	})
 }
 
-// rewriteLeaves sets m.results. It repacks each run of adjacent rewritten leaves.
-func (x *Index) rewriteLeaves(m *merge) (err error) {
+// rewriteLeaves sets m.results.
+func (x *Index) rewriteLeaves(m *merge) error {
 	e, scratch := &x.editor, &x.scratch
 	e.resetEditor(m.tree.getPins())
 	m.path.gatherChanges(&scratch.changes, m.path.bounds, e)
 	m.results = make([]leafReference, 0, len(m.sources))
 	for index := 0; index < len(m.sources); {
-		first := m.path.content.leaves[index]
 		if !m.sources[index].isRewritten {
-			m.results = append(m.results, first)
+			m.results = append(m.results, m.path.content.leaves[index])
 			index++
 			continue
 		}
-		for scratch.run = scratch.run[:0]; index < len(m.sources) && m.sources[index].isRewritten; index++ {
-			leaf := &m.path.content.leaves[index]
-			if scratch.leaf, err = leaf.decodeBody(scratch.leaf, m.sources[index].body, allBlocks); err != nil {
-				return err
-			}
-			scratch.leaf = e.applyBuffer(scratch.leaf, &scratch.changes, m.path.getChildRange(index))
-			scratch.run = append(scratch.run, scratch.leaf...)
+		start := index
+		for index < len(m.sources) && m.sources[index].isRewritten {
+			index++
 		}
-		scratch.run = e.pruneVersions(scratch.run, m.kept)
-		if err := x.writeLeaves(m, first.firstBlock, scratch.run); err != nil {
+		if err := x.rewriteRun(m, start, index); err != nil {
 			return err
 		}
 	}
@@ -134,21 +130,52 @@ func (x *Index) rewriteLeaves(m *merge) (err error) {
 	return nil
 }
 
+// rewriteRun appends the successors of the leaves [start, end) to m.results. It repacks them unless
+// patches keep them dense.
+func (x *Index) rewriteRun(m *merge, start, end int) error {
+	isPatched, err := x.patchLeaves(m, start, end)
+	if err != nil {
+		return err
+	}
+	if isPatched {
+		return x.writePatchedLeaves(m)
+	}
+	e, scratch, leaves := &x.editor, &x.scratch, m.path.content.leaves
+	scratch.run = scratch.run[:0]
+	for index := start; index < end; index++ {
+		if scratch.leaf, err = leaves[index].decodeBody(scratch.leaf, m.sources[index].body, allBlocks); err != nil {
+			return err
+		}
+		scratch.leaf = e.applyBuffer(scratch.leaf, &scratch.changes, m.path.getChildRange(index))
+		scratch.run = append(scratch.run, scratch.leaf...)
+	}
+	scratch.run = e.pruneVersions(scratch.run, m.kept)
+	return x.writeLeaves(m, leaves[start].firstBlock, scratch.run)
+}
+
+// writeLeaf appends leaf to m.results, with a new page.
+func (x *Index) writeLeaf(m *merge, leaf leafReference, body []byte) (err error) {
+	page := Page{Group: m.tree.Group, Volume: m.tree.Volume, FirstBlock: leaf.firstBlock, Body: body}
+	if leaf.page, err = x.storage.WritePage(page); err != nil {
+		return err
+	}
+	x.cacheLeafIfFree(leaf.page, body)
+	m.results = append(m.results, leaf)
+	return nil
+}
+
 // writeLeaves divides versions evenly among the fewest leaves, and appends those to m.results.
-func (x *Index) writeLeaves(m *merge, firstBlock uint64, versions []Version) (err error) {
+func (x *Index) writeLeaves(m *merge, firstBlock uint64, versions []Version) error {
 	for len(versions) > 0 {
 		leafCount := codec.DivideRoundingUp(uint64(len(versions)), uint64(x.limits.leafVersionCount))
 		count := int(codec.DivideRoundingUp(uint64(len(versions)), leafCount))
 		count = roundUpToExtent(versions, count) // All versions of a block are in one leaf.
-		x.scratch.body = appendLeaf(x.scratch.body[:0], versions[:count], x.limits.sectionVersionCount)
+		x.scratch.body = x.scratch.encoder.appendLeaf(x.scratch.body[:0], versions[:count], x.limits.sectionVersionCount)
 		leaf := summarizeLeaf(m.tree.Volume, versions[:count])
 		leaf.firstBlock = firstBlock
-		page := Page{Group: m.tree.Group, Volume: m.tree.Volume, FirstBlock: firstBlock, Body: x.scratch.body}
-		if leaf.page, err = x.storage.WritePage(page); err != nil {
+		if err := x.writeLeaf(m, leaf, x.scratch.body); err != nil {
 			return err
 		}
-		x.cacheLeafIfFree(leaf.page, page.Body)
-		m.results = append(m.results, leaf)
 		versions = versions[count:]
 		if len(versions) > 0 {
 			firstBlock = versions[0].Block

@@ -21,7 +21,7 @@ const (
 
 // The kinds from 1 to maxLevel are the inner nodes of format version 1 (legacy.go).
 const (
-	// kindLeaf has the body of appendLeaf.
+	// kindLeaf has the body of leafEncoder.
 	kindLeaf = 0
 	maxLevel = 64
 	// kindNode plus a level has the body of appendNode.
