@@ -14,6 +14,7 @@ import (
 var (
 	latencyBlockRate   = flag.Float64("block-rate", 15000, "blocks/s of each store in BenchmarkCommitLatency")
 	latencyLivePercent = flag.Uint64("live-percent", 25, "fill level in BenchmarkCommitLatency and BenchmarkSaturation")
+	latencyIndexBytes  = flag.Uint64("index-memory-bytes", 0, "index memory of each store in those benchmarks; 0 selects the default")
 )
 
 // latencyStore is one of the stores that share the disk.
@@ -29,7 +30,9 @@ type latencyStore struct {
 func openLatencyStores(b *testing.B, filesystem vfs.Filesystem, storeCount int) (stores []*latencyStore) {
 	const groupCount, fillBlockCount = 500, 32
 	for range storeCount {
-		s := openStore(b, Options{Filesystem: filesystem, Directory: b.TempDir(), CapacityBytes: *benchmarkCapacityBytes})
+		s := openStore(b, Options{
+			Filesystem: filesystem, Directory: b.TempDir(), CapacityBytes: *benchmarkCapacityBytes, IndexMemoryBytes: *latencyIndexBytes,
+		})
 		b.Cleanup(func() { requireNoError(b, s.Close()) })
 		b.Cleanup(startMaintenance(s))
 		generator := newRequestGenerator(*benchmarkCapacityBytes**latencyLivePercent/100/BlockSizeBytes, groupCount)

@@ -13,6 +13,7 @@ import (
 var (
 	saturationStoreCount = flag.Int("store-count", 6, "stores on one disk in BenchmarkSaturation")
 	modelledDiskRate     = flag.Float64("disk-bytes-per-second", 0, "if not 0, BenchmarkSaturation models a disk of this rate; set TMPDIR to a tmpfs")
+	modelledLatency      = flag.Duration("disk-latency", 0, "time that each batch of the modelled disk takes beyond its queue")
 )
 
 // modelledRequestBytes is the fixed cost of a request on the modelled disk.
@@ -40,7 +41,7 @@ func (d *modelledDisk) enqueueRequests(requestCount, sizeBytes int) time.Time {
 	}
 	duration := time.Duration(float64(requestCount*modelledRequestBytes+sizeBytes) / *modelledDiskRate * float64(time.Second))
 	d.idleTime, d.totalTime = d.idleTime.Add(duration), d.totalTime+duration
-	return d.idleTime
+	return d.idleTime.Add(*modelledLatency)
 }
 
 func (d *modelledDisk) getBusyTime() time.Duration {
