@@ -46,13 +46,9 @@ func (s *Store) readBuffer(
 	if blockCount > maxRecordBytes/BlockSizeBytes {
 		return nil, fmt.Errorf("read blocks: blockCount=%d exceeds %d", blockCount, maxRecordBytes/BlockSizeBytes)
 	}
-	buffer := pool.AllocateBuffer(int(blockCount) * BlockSizeBytes)
-	isRetry := false
+	buffer := pool.AllocateDirtyBuffer(int(blockCount) * BlockSizeBytes)
 	err = s.readReplica(group, requirement, func(view *replicaView, plan *readPlan) error {
-		if plan.buffer = buffer.Data; isRetry {
-			clear(plan.buffer)
-		}
-		isRetry = true
+		plan.buffer = buffer.Data
 		return s.planBlocks(view, &blockWindow{volume: volume, blocks: blocks}, at, plan)
 	})
 	if err != nil {
@@ -61,9 +57,11 @@ func (s *Store) readBuffer(
 	return buffer, nil
 }
 
-// planBlocks looks up the blocks of window, and adds them to plan.
+// planBlocks looks up the blocks of window, and adds them to plan. It clears the holes in plan.buffer,
+// which may hold any data.
 func (s *Store) planBlocks(view *replicaView, window *blockWindow, at Sequence, plan *readPlan) error {
 	if window.blocks.Start == window.blocks.End || containsVolume(view.deletedVolumes, window.volume) {
+		clear(plan.buffer)
 		return nil
 	}
 	window.sources = append(window.sources[:0], make([]blockSource, window.blocks.End-window.blocks.Start)...)
@@ -75,6 +73,9 @@ func (s *Store) planBlocks(view *replicaView, window *blockWindow, at Sequence, 
 		plan.reads = slices.Grow(plan.reads, len(window.sources))
 	}
 	for index, source := range window.sources {
+		if !source.hasData() {
+			clear(getBlockData(plan.buffer, index))
+		}
 		plan.addBlock(log.BlockIdentity{Group: view.group, Volume: window.volume, Block: window.blocks.Start + uint64(index), Sequence: source.sequence}, source, index)
 	}
 	return nil

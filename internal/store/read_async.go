@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/epochvol/epochvol/internal/pool"
+	"github.com/epochvol/epochvol/internal/store/codec"
 	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/vfs"
@@ -74,7 +75,7 @@ func (s *Store) StartRead(group GroupID, volume VolumeID, block, blockCount uint
 
 func (r *startedRead) beginLookup() {
 	blockCount := r.window.blocks.End - r.window.blocks.Start
-	r.buffer = pool.AllocateBuffer(int(blockCount) * BlockSizeBytes) // Nothing overwrites a hole.
+	r.buffer = pool.AllocateDirtyBuffer(int(blockCount) * BlockSizeBytes)
 	r.reader = r.store.index.NewReader()
 	r.continueRead()
 }
@@ -177,7 +178,7 @@ func (r *startedRead) verifyBlocks() {
 	for index := range r.reads {
 		read := &r.reads[index]
 		isValid = isValid && !read.segment.IsReleased.Load() &&
-			ComputeChecksum(getBlockData(r.buffer.Data, read.bufferIndex)) == read.Checksum
+			codec.ComputeUncachedChecksum(getBlockData(r.buffer.Data, read.bufferIndex)) == read.Checksum
 	}
 	r.finishRead(isValid)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/epochvol/epochvol/internal/store/codec"
 	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
@@ -32,7 +33,7 @@ func rereadInvalidBlocks(plan *readPlan) (invalid []*blockRead, err error) {
 	for index := range plan.reads {
 		read := &plan.reads[index]
 		data, checksum := getBlockData(plan.buffer, read.bufferIndex), read.Checksum
-		if !read.isUnreadable && ComputeChecksum(data) == checksum {
+		if !read.isUnreadable && codec.ComputeUncachedChecksum(data) == checksum {
 			continue
 		}
 		err := read.segment.ReadValidRange(data, read.Location.GetOffset(), func(data []byte) bool {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/epochvol/epochvol/internal/store/codec"
 	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/store/log"
 	"github.com/epochvol/epochvol/internal/store/segment"
@@ -110,7 +111,7 @@ func (s *Store) startRelocation(stepBytes, requestBytes int) error {
 		return err
 	}
 	for index := range r.reads { // The expected checksums are in the index. See installCopies.
-		r.reads[index].Checksum = ComputeChecksum(getBlockData(r.buffer, r.reads[index].bufferIndex))
+		r.reads[index].Checksum = codec.ComputeUncachedChecksum(getBlockData(r.buffer, r.reads[index].bufferIndex))
 	}
 	if err := s.runMaintenance(s.discardOverwrittenBlocks); err != nil {
 		return err

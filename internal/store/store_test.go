@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -249,4 +250,26 @@ func TestConcurrentUse(t *testing.T) {
 	if s.GetUsage().RelocatedBytes == 0 {
 		t.Error("garbage collection did not run")
 	}
+}
+
+func TestHolesHideThePreviousContentOfAReadsBuffer(t *testing.T) {
+	const blockCount = 3
+	s := openStore(t, makeTestOptions(vfs.NewMemory()))
+	appendRecord(s, 1, KindZero, 0, 1)
+	written := appendRecord(s, 1, KindWrite, 1, 1)
+	requirePlannedData := func(expected []byte) {
+		t.Helper()
+		data := bytes.Repeat([]byte{0xff}, blockCount*BlockSizeBytes)
+		requireNoError(t, s.readReplica(1, requireState(maxSequence), func(view *replicaView, plan *readPlan) error {
+			plan.buffer = data
+			return s.planBlocks(view, &blockWindow{volume: 1, blocks: BlockRange{End: blockCount}}, maxSequence, plan)
+		}))
+		if !bytes.Equal(data, expected) {
+			t.Errorf("the blocks start with %#x, %#x and %#x", data[0], data[BlockSizeBytes], data[2*BlockSizeBytes])
+		}
+	}
+	zeros := make([]byte, BlockSizeBytes)
+	requirePlannedData(slices.Concat(zeros, written.Data, zeros))
+	s.DeleteVolume(1, 1)
+	requirePlannedData(slices.Concat(zeros, zeros, zeros))
 }

@@ -116,6 +116,25 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 // ComputeChecksum returns the CRC-32C of data.
 func ComputeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoliTable) }
 
+const cacheLineBytes = 64
+
+// ComputeUncachedChecksum is ComputeChecksum for a block that the disk has just delivered. The CRC's
+// three dependent streams would take its cache misses almost one at a time, whereas independent loads overlap.
+func ComputeUncachedChecksum(block []byte) uint32 {
+	loadCacheLines(block)
+	return ComputeChecksum(block)
+}
+
+// loadCacheLines returns a sum only so that the compiler keeps the loads.
+//
+//go:noinline
+func loadCacheLines(data []byte) (sum byte) {
+	for offset := 0; offset < len(data); offset += cacheLineBytes {
+		sum += data[offset]
+	}
+	return sum
+}
+
 // ErrInconsistent reports that data with valid checksums violates an invariant or names a missing
 // file. The cause is a bug or a change to the directory, and not the disk.
 var ErrInconsistent = errors.New("store is inconsistent")
