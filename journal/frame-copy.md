@@ -20,10 +20,17 @@ Without FUA, each durable write is two requests in sequence: the write and a cac
 
 Each of the four requests also waits behind whatever else uses the disk. Minutes later, other processes saturated the same disk, and the same
 commit at 12,000 blocks/s took 1.1 and 5.7 ms instead of 0.67. A store's own collection and reads queue there too.
-That explains the separate machines by inference only. Their disks were not measured under load.
 
-**Why a node used one core of four.** Its clients had bounded queues, so latency limited the load. No lock or thread limits a node to one core:
-in a closed loop this owner used 1.6 to 1.8 of its 2 cores.
+A later run on separate machines measured a raw sync beside the load. Its median was 0.7 to 1.3 ms, and a commit took 4 ms, or 11 to 18 ms in a burst.
+In one node's trace of that burst, the large commits spent 55% of their I/O time in the frame's write, 21% in its sync and 24% in the mark.
+Those commits have 300 KiB to several MiB, so **the frame copy does not help them**. They wait behind the store's own [collection](store-processor-time.md).
+
+A growing store pays more. A durable write into a newly allocated file took 90 to 150 µs longer than into a written one, and 170 to 270 µs with a journal.
+Writing zeros to new files for commits of up to 128 KiB, instead of 16 KiB, cost 55 to 70% more disk bytes. The commit's median went from 1.10, 1.54 and 1.20 ms to 1.02, 1.06 and 1.27, so the limit stays.
+This disk refuses `FALLOC_FL_WRITE_ZEROES`, which would avoid those bytes.
+
+**Why a node used one core of four.** Its clients had bounded queues, so latency probably limited the load. No lock or thread limits a node to one core.
+In a closed loop this owner used 1.6 to 1.8 of its 2 cores. In the later run, a node used 1.6 cores, and its machine's network tunnel 1.3.
 
 ## Options
 | Mean µs of a commit, same runs | 3,000 blocks/s | 12,000 | 25,000 | Verdict |
@@ -56,6 +63,7 @@ was on a loop device in memory, with ext4 and its journal. The variants alternat
 | Up to 64 KiB, without `IOSQE_ASYNC` | 210, 264, 219 | 671, 715, 1,226 | 1.3 to 1.5 |
 
 - The frame copy removes 36 to 44% at depth 1, and 24 to 30% in the mix. At depth 1 the node's CPU time for a commit falls by 24 to 30%, and in the mix it is unchanged.
+- With `fio`, a 4 KiB write and flush took 758, 1,688 and 793 µs at 91abe14, and 549, 882 and 633 µs afterwards, on the shared disk. Other changes lie between those versions too.
 - On the contended shared disk, depth 1 went from 1,050, 844 and 1,522 µs to 593, 529 and 690.
 - **No variant showed a gain at 25,000 blocks/s**, where these cores were nearly saturated and commits were large. A store near its disk's limit therefore writes almost no copies.
 - Overlapping commits gain nothing at depth 1, and need two running commits in the engine. On the contended disk they lowered the mix's median by 4 to 38%, which was more than the frame copy did there.

@@ -28,4 +28,5 @@ The engine now has an eighth of the node's time, so the cores limit these runs. 
 ## Block status
 QEMU sets `REQ_ONE`, and asks anew for every extent. The node listed up to 8,192 blocks for each request, and sent one extent.
 It now asks the store for 16 blocks, and for eight times as many until the first extent ends within them. The same loop serves dirty bitmaps.
+In one run each, `qemu-img convert` of 128 MiB in 12,842 extents took 29.3 s before and 6.5 s afterwards, with equal results.
 A limit on the store's results was rejected, because the walk reads its 32 leaves before it produces the first result.

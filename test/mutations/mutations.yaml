@@ -789,6 +789,14 @@
     - file: internal/store/frame_copy.go
       old: " && !s.mark.hasNewSegments"
       new: ""
+- name: hole-keeps-buffer
+  rule: A hole hides what the read's buffer held before
+  package: ./internal/store
+  test: TestHolesHideThePreviousContentOfAReadsBuffer
+  edits:
+    - file: internal/store/read.go
+      old: "clear(getBlockData(plan.buffer, index))"
+      new: ""
 - name: started-commit-to-missing-files
   rule: A commit from the loop counts only if the store's files are still in the data directory
   package: ./internal/node
