@@ -64,6 +64,7 @@ was on a loop device in memory, with ext4 and its journal. The variants alternat
 
 - The frame copy removes 36 to 44% at depth 1, and 24 to 30% in the mix. At depth 1 the node's CPU time for a commit falls by 24 to 30%, and in the mix it is unchanged.
 - With `fio`, a 4 KiB write and flush took 758, 1,688 and 793 µs at 91abe14, and 549, 882 and 633 µs afterwards, on the shared disk. Other changes lie between those versions too.
+- In a later series that commit took 565, 495 and 535 µs, alternately with 488, 478 and 462 for nbdkit's file plugin on the same disk. That is 1.04 to 1.16 times nbdkit. The owner had no mirror.
 - On the contended shared disk, depth 1 went from 1,050, 844 and 1,522 µs to 593, 529 and 690.
 - **No variant showed a gain at 25,000 blocks/s**, where these cores were nearly saturated and commits were large. A store near its disk's limit therefore writes almost no copies.
 - Overlapping commits gain nothing at depth 1, and need two running commits in the engine. On the contended disk they lowered the mix's median by 4 to 38%, which was more than the frame copy did there.

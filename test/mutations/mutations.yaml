@@ -789,14 +789,6 @@
     - file: internal/store/frame_copy.go
       old: " && !s.mark.hasNewSegments"
       new: ""
-- name: hole-keeps-buffer
-  rule: A hole hides what the read's buffer held before
-  package: ./internal/store
-  test: TestHolesHideThePreviousContentOfAReadsBuffer
-  edits:
-    - file: internal/store/read.go
-      old: "clear(getBlockData(plan.buffer, index))"
-      new: ""
 - name: started-commit-to-missing-files
   rule: A commit from the loop counts only if the store's files are still in the data directory
   package: ./internal/node
@@ -2391,9 +2383,9 @@
   rule: A read's buffer is zeroed, because nothing overwrites a hole
   test: TestSeeds
   edits:
-    - file: internal/store/read_async.go
-      old: "r.buffer = pool.AllocateBuffer("
-      new: "r.buffer = pool.AllocateDirtyBuffer("
+    - file: internal/store/read.go
+      old: "clear(getBlockData(plan.buffer, index))"
+      new: ""
 - name: partial-block-keeps-recycled-bytes
   rule: The buffer of an unaligned write or trim is zeroed
   test: TestSeeds
