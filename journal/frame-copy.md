@@ -67,7 +67,7 @@ was on a loop device in memory, with ext4 and its journal. The variants alternat
 - In a later series that commit took 565, 495 and 535 µs, alternately with 488, 478 and 462 for nbdkit's file plugin on the same disk. That is 1.04 to 1.16 times nbdkit. The owner had no mirror.
 - On the contended shared disk, depth 1 went from 1,050, 844 and 1,522 µs to 593, 529 and 690.
 - **No variant showed a gain at 25,000 blocks/s**, where these cores were nearly saturated and commits were large. A store near its disk's limit therefore writes almost no copies.
-- Overlapping commits gain nothing at depth 1, and need two running commits in the engine. On the contended disk they lowered the mix's median by 4 to 38%, which was more than the frame copy did there.
+- Overlapping commits gain nothing at depth 1, and need two running commits in the engine. On the contended disk they lowered the mix's median by 4 to 38%, which was more than the frame copy did there. Commit e4d99039 has the store's part of that prototype.
 - `IOSQE_ASYNC` stays. Without it, the loop can wait for the filesystem's journal, or perform the flush itself if the write completes at once.
 
 ## Recovery

@@ -2380,7 +2380,7 @@
 
 # Buffer pools.
 - name: hole-shows-recycled-bytes
-  rule: A read's buffer is zeroed, because nothing overwrites a hole
+  rule: A read zeroes the holes in its recycled buffer
   test: TestSeeds
   edits:
     - file: internal/store/read.go
