@@ -17,6 +17,9 @@ docs/kubernetes.md has the measurements of the present design. The rejections be
 
 The kubelet mounts only the claims that a container uses. Without that filter, the rule for a missing attachment would delete such a pod forever.
 
+Wrong guesses: the test's partition dropped only the node's packets to the API server, so the kubelet still received the deletion and stopped the pod.
+It now drops both directions. The driver's image had no `/run`, which `cryptsetup` needs for its locks; only a real kubelet showed that.
+
 The `out-of-service` taint would be simpler than a forced deletion. It also detaches the volumes of other drivers, which nothing has fenced.
 
 ## A host's region outside Kubernetes
