@@ -31,7 +31,7 @@ const (
 		"the loss window then depends on it (default: none)"
 	guaranteedBandwidthAdvice = "Advice: when load starts or rises suddenly, some writes will wait for another region. " +
 		"If your links guarantee a bandwidth, set replication.guaranteed_bandwidth to it. " +
-		"1/8 of a region's write load is enough, and at least 1MB for each of its nodes."
+		"1/6 of a region's write load is enough, and at least 1MB for each of its nodes."
 )
 
 type initOptions struct {

@@ -24,8 +24,8 @@ import (
 
 const (
 	// A guarantee of 1/advisedLoadDivisor of the load absorbs a burst of three times that load.
-	advisedLoadDivisor = 8
-	// minAdvisedShare, in bytes per second, is about twice the default minimum budget.
+	advisedLoadDivisor = 6
+	// minAdvisedShare, in bytes per second, gives a node more than the default minimum budget.
 	minAdvisedShare = 1_000_000
 	// A saturated link that delivers less than minDeliveredPercent of the guarantee causes a warning.
 	minDeliveredPercent = 80
