@@ -446,3 +446,11 @@ A rebuilt standby is now evicted at 94% instead of 89%. These changes have had n
 |---|---|
 | `TestMonitorReachesOnlyStatusAndListings` permits `GetVolumeCounters` | The new call changes nothing, and a monitor reads the same counters at `/metrics/volumes`. Every other method keeps its expectation |
 | `TestMetricsReferenceIsCurrent` also scrapes `/metrics/volumes` | The reference covers the new path |
+
+## Admission
+
+| Change | Reason |
+|---|---|
+| The fixture `sharedNode.startNextCommit` ends a bulk pause | Its loop runs no timer, so a paced write would wait forever. No expectation changed |
+| The expected defaults of `Replication` have a fifth field, 0 | `guaranteed_bandwidth` is new |
+| The tests of `flow` call `addSample` without its queue delay | Each passed 0 |

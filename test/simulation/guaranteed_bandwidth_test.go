@@ -124,9 +124,9 @@ func TestLossWindowHoldsWhenBandwidthFallsToTheGuaranteeInABurst(t *testing.T) {
 				const interval = 20 * time.Millisecond
 				c.restartWithGuarantee()
 				connections := c.connectToNewVolumes(test.standbyRegions...)
-				offerLoad := func(factor, duration time.Duration) {
+				offerLoad := func(factor int, duration time.Duration) {
 					for endTime := c.now + duration; c.now < endTime; c.task.SleepFor(interval) {
-						c.submitBurst(connections, factor*interval)
+						c.submitBurst(connections, time.Duration(factor)*interval)
 					}
 				}
 				offerLoad(8, 1500*time.Millisecond)

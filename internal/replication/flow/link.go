@@ -264,7 +264,7 @@ func (l *Link) RecordConfirmation(
 // RecordIdleTime lowers the rate of a link with nothing in flight. It is called periodically.
 func (l *Link) RecordIdleTime(path Path, now time.Duration) {
 	if l.GetInFlightBytes() == 0 {
-		l.addSample(0, 0, 0, path, now)
+		l.addSample(0, 0, path, now)
 	}
 	if l.region.inFlightBytes == 0 {
 		l.region.addRateSample(0, now)
@@ -277,10 +277,11 @@ func (l *Link) ResetSession() {
 	l.setInFlightBytes(0)
 }
 
-func (l *Link) addSample(bytesPerSecond, wireRate float64, queueDelay time.Duration, path Path, now time.Duration) {
+// addSample records a rate without any queue.
+func (l *Link) addSample(bytesPerSecond, wireRate float64, path Path, now time.Duration) {
 	interval := now - l.sampleTime
 	l.addRateSample(wireRate, now)
-	l.updateWindow(bytesPerSecond, interval, queueDelay, path, now)
+	l.updateWindow(bytesPerSecond, interval, 0, path, now)
 }
 
 // updateWindow takes a sample before compression, which follows the previous one by interval.

@@ -9,7 +9,7 @@ import (
 func newTimelyLink(region *Region, bytesPerSecond float64) *linkModel {
 	m := newLinkModel(region, bytesPerSecond)
 	m.now = time.Minute
-	m.addSample(bytesPerSecond, bytesPerSecond, 0, m.path, m.now)
+	m.addSample(bytesPerSecond, bytesPerSecond, m.path, m.now)
 	region.sampleTime = 0 // The next sample replaces the average.
 	region.addRateSample(region.bytesPerSecond+bytesPerSecond, m.now)
 	return m
@@ -40,8 +40,8 @@ func TestLateLinksDoNotAddTheMinimumBudgetToTheirMeasuredBudgets(t *testing.T) {
 
 func TestWindowOfAnEarlierBurstIsNotUsedBesideAnExposedWrite(t *testing.T) {
 	m := newTimelyLink(newBurstyLink().region, 1e6)
-	m.addSample(20e6, 20e6, 0, m.path, m.now)
-	m.addSample(1e6, 1e6, 0, m.path, m.now)
+	m.addSample(20e6, 20e6, m.path, m.now)
+	m.addSample(1e6, 1e6, m.path, m.now)
 	m.RecordBatch(MinBudgetBytes*2/3, m.now)
 	if !m.CanSend(m.path, m.now) {
 		t.Error("a link without an exposed write refuses a batch within its window")

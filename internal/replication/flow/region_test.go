@@ -13,7 +13,7 @@ const (
 // newBurstyLink returns a timely link at averageRate, whose last sample was ten times that.
 func newBurstyLink() *linkModel {
 	m := newTimelyLink(&Region{}, averageRate)
-	m.addSample(10*averageRate, 10*averageRate, 0, m.path, m.now)
+	m.addSample(10*averageRate, 10*averageRate, m.path, m.now)
 	m.region.addRateSample(10*averageRate, m.now)
 	return m
 }
@@ -46,8 +46,8 @@ func TestRegionBacklogLeavesTimeForResendsAtASixteenthOfTheLoad(t *testing.T) {
 func TestWindowOfAnEarlierBurstIsNotUsedBesideAnExposedWriteOfAnotherLink(t *testing.T) {
 	links := newLoadedLinks()
 	for _, m := range links[1:] {
-		m.addSample(20e6, 20e6, 0, m.path, m.now)
-		m.addSample(m.bandwidth, m.bandwidth, 0, m.path, m.now)
+		m.addSample(20e6, 20e6, m.path, m.now)
+		m.addSample(m.bandwidth, m.bandwidth, m.path, m.now)
 		m.RecordBatch(1<<20+batchBytes, m.now)
 	}
 	light, heavy := links[0], links[1]
