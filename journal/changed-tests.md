@@ -453,4 +453,5 @@ A rebuilt standby is now evicted at 94% instead of 89%. These changes have had n
 |---|---|
 | The fixture `sharedNode.startNextCommit` ends a bulk pause | Its loop runs no timer, so a paced write would wait forever. No expectation changed |
 | The expected defaults of `Replication` have a fifth field, 0 | `guaranteed_bandwidth` is new |
+| `TestStatusWarnsOfALinkBelowTheGuarantee` submits more writes when the link falls | It timed out for one seed, presumably because the first burst ended too soon. An idle link causes no warning. With the load, the warning takes 3 to 20 s |
 | The tests of `flow` call `addSample` without its queue delay | Each passed 0 |

@@ -336,6 +336,9 @@ func TestStatusWarnsOfALinkBelowTheGuarantee(t *testing.T) {
 			}
 		}
 		c.network.wanBytesPerSecond = guaranteedBytesPerSecond / 2
+		c.submitBurst(connections, 2*lossWindow) // The first burst may be nearly delivered.
+		startTime := c.now
 		c.waitUntilWarning(warning)
+		t.Logf("warningDelay=%s", c.now-startTime)
 	})
 }
