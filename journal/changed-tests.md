@@ -455,3 +455,19 @@ A rebuilt standby is now evicted at 94% instead of 89%. These changes have had n
 | The expected defaults of `Replication` have a fifth field, 0 | `guaranteed_bandwidth` is new |
 | `TestStatusWarnsOfALinkBelowTheGuarantee` submits more writes when the link falls | It timed out for one seed, presumably because the first burst ended too soon. An idle link causes no warning. With the load, the warning takes 3 to 20 s |
 | The tests of `flow` call `addSample` without its queue delay | Each passed 0 |
+
+## Replicas while a region is down
+
+These follow from the [replica policy](replica-policy.md), and have had no independent review.
+
+| Test | Change |
+|---|---|
+| `checkFollowers`, and the reconciler's `checkTransaction` | Two counted followers may share a region while the third is not active. The final check now requires separate regions |
+| `checkRecordSettled` | A group need not have returned to a node that was slow, if `rebuild_delay` exceeds the timeout. Two scenarios of slow nodes shorten that delay, and so still require the return |
+| `failOverWithoutFormerOwner` | The corrupted owner's new mirror may hold the same wrong block |
+| `TestFailbackReusesFormerMirror` | Permits one copy for the mirrors of the failover's region |
+| `TestFailbackCancelsReturnToAnotherRegion` | Uses one local copy, since a full mirror would take over |
+| `TestDrainOfWitnessDuringOutageNamesItsReason` | Blocks backfills, so that no new standby ends the drain |
+| `TestMirrorSharesItsOwnersDomainOnlyWithoutAnAlternative` | Replaces the test that required no mirror in that case |
+| `TestUnreachableSuccessorThatIsNoPartnerIsRetriedLater` | Has six nodes in the domain, so that two still exchange no heartbeats |
+| The reconciler's transitions with a failed region | Also add a witness or a spare |
