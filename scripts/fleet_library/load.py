@@ -29,6 +29,7 @@ def start_processes(fleet: Fleet, arguments: argparse.Namespace) -> int:
             command.append("--bootstrap")
         commands = {name: command}
         if host.role == "storage":
+            command += ["--compression", arguments.compression]
             commands[f"{name}-baseline"] = [sys.executable, baseline.__file__, host.name]
         for process_name, process_command in commands.items():
             process = start_process(process_command, arguments.output / f"{process_name}.log", is_detached=True)
