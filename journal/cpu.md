@@ -3,7 +3,7 @@
 ## Problem
 With three copies, a block of the database mix cost the servers 116 to 125 µs at 100,000 blocks/s, and 88 µs at the machine's limit. The targets are 90 and 60 µs.
 
-The plan was to let each stage handle a batch as one object. The profile showed that this could gain at most a fifth, so it was not built. **The changes below save about 10%, 5% and 2%. Alone they reach neither target.**
+The plan was to let each stage handle a batch as one object. The profile showed that this could gain at most a fifth, so it was not built. **The changes below save about 9%, 5% and 2%. Alone they reach neither target.**
 
 ## Method
 Five cores of a shared AMD EPYC virtual machine ran a whole local cluster, its generator and the WAN emulation. Two nodes owned 1,333 volumes and mirrored each other, and two others held the standbys. The stores had 2,400 MiB each on tmpfs, with a working set of 1,400 MiB and the default index memory. The load was 16,000 to 25,000 blocks/s, so each owner had half to three quarters of its share of 100,000 on six nodes. Every read was verified.
@@ -65,7 +65,7 @@ An interval of 2 ms gave 133, 121 and 140 µs where 1 ms gave 139, 124 and 138, 
 | The ratio of both | 3.71, 3.63, 3.66 | 3.33, 3.25, 3.25 | 3.38, 3.29, 3.23 |
 | One client at depth 1 beside 10,000 blocks/s: commits/s | 1,754, 2,321, 2,497 | 770, 890, 863 | 1,790, 2,140, 2,204 |
 
-So the final version gains 9 to 12% relative to the generator. Its raw figures range from a loss of 3% to a gain of 8%. Three earlier interleaved runs of the first version gained 9, 13 and 4% raw. Part of the ratio's gain may be false, if replies in bursts cost the generator more.
+Those runs were too short for their noise. Three of 45 rounds, with the store's commit in one round of syncs, gave 125, 127 and 128 µs without the interval, and **113, 115 and 119 with it**.
 
 A client whose round trip exceeds the interval is not exempt, and waits 0.5 ms longer on average. Closed loops on 64 and 256 volumes showed no order between no interval and the first version.
 
@@ -100,7 +100,20 @@ Each is paired, with its standard error.
 
 Wrong guess: that the flat profile was the latency of dependent cache misses, which a pass over a batch could overlap. Prefetching was the cheap test of the batch design, and it gained 1%.
 
+## Together
+"Before" is e0f0675f and "after" is ee6d937f, which also has changes of the store and of admission. They alternated, each on a new cluster, for 10 s. Steal was at most 1%, except for up to 8% in the second pair.
+
+| | Before | After |
+|---|---|---|
+| 18,000 blocks/s: node µs a block | 146, 151, 140 | 128, 130, 117 |
+| Its commit p50, ms | 2.0, 2.6, 1.4 | 1.7, 2.1, 1.5 |
+| Closed loop, which saturates the five cores: node µs a block | 88, 98, 59 | 74, 84, 62 |
+| Its thousands of blocks/s | 37, 31, 55 | 44, 38, 53 |
+| Its generator's µs a block | 21, 23, 14 | 19, 21, 16 |
+
+In a run whose nodes took 150 µs a block, the WAN emulation and the controllers took 14 each. Neither is in these figures.
+
 ## Not tried
 - **Kernel TLS.** The test kernel lacks it. It would remove the copies and use the processor's wider AES instructions.
-- **A codec without protobuf** for log batches and their replies. The whole library has under 2% of the profile, and a second encoder could omit a new field.
+- **A codec without protobuf** for log batches and their replies. The whole library has about 2% of the profile, and a second encoder could omit a new field.
 - **Fewer packets.** A block took about 1.7 packets of NBD, counting both directions and acknowledgements. A request and its reply were about one packet each, at an MTU of 65,535.
