@@ -12,6 +12,11 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [One admission rule](flow.md)
 - [Latency under packet loss, beside bulk load and through a silent standby](link-states.md)
 - [A budget from the sustained load](load-budget.md)
+- [Guaranteed bandwidth](guaranteed-bandwidth.md)
+- [Measuring a young or intermittent load](young-load.md)
+- [Small writes beside a volume's bulk writes](overtaking.md)
+- [Pacing bulk loads](bulk-pacing.md)
+- [Progress under overload](progress-under-overload.md)
 - [A budget from the peak rate](peak-budget.md)
 - [The loss window on real TCP](loss-window-on-real-tcp.md)
 - [One limit for a node's backlog](node-backlog-limit.md)
@@ -23,6 +28,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [A synchronous flush waits for a whole remote copy](remote-prefix.md)
 - [A second remote copy](remote-copies.md)
 - [Resent writes](resent-writes.md)
+- [Scheduling, sources and speed of backfills](repair.md)
 
 ## Failover and placement
 
@@ -40,6 +46,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Successive failures and overload](successive-failures.md)
 - [Copies on full nodes, unreachable successors and busy peers](lost-copies.md)
 - [One reconciler for a group's followers](reconciler.md)
+- [Replicas while a region is down](replica-policy.md)
 
 ## Store and space
 
@@ -55,7 +62,9 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [A failed read is not corruption](read-errors.md)
 - [Scrubs and verifications of large stores](scrub-and-verification.md)
 - [Who gets the space of a filling node](capacity.md)
+- [One allocator for a node's space](space-allocator.md)
 - [Whose writes a filling node refuses](growth-order.md)
+- [A commit with one round of syncs](frame-copy.md)
 
 ## Control plane and operations
 
@@ -69,6 +78,8 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [The monitor role and the metrics reference](monitor-role.md)
 - [A dialer checks its server's name](server-names.md)
 - [A status page that outlives its controller](status-page.md)
+- [Statistics of one volume](volume-stats.md)
+- [A host with a node for each disk](host-setup.md)
 - [Advice in messages, and a manual that is tested](advice.md)
 - [Upgrading from d70e919](upgrade.md)
 - [Mixed operation only with the previous release](mixed-operation.md)
@@ -80,11 +91,17 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Exclusive attachments](exclusive-attachments.md)
 - [One process for a host's attachments](host-attachments.md)
 - [A block device of the kernel](kernel-device.md)
+- [The Kubernetes driver](kubernetes-driver.md)
+- [Pods follow their volumes](pod-recovery.md)
+- [Encryption with a tenant's key](tenant-encryption.md)
 - [Changed blocks between snapshots](changed-blocks.md)
 
 ## Speed
 
 - [Where the write path's time goes](throughput.md)
+- [CPU time for a block](cpu.md)
+- [The store's CPU time and its collector under the real-size condition](store-processor-time.md)
+- [Reads outside the engine](read-workers.md)
 - [One run-to-completion loop, and commits from it](event-loop.md)
 - [The engine's cost for each block, and its long steps](engine-steps.md)
 - [Where a commit's 3.5 ms went](wakeups.md)
@@ -103,6 +120,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Measuring the store at its real size](real-size.md)
 - [The fleet on separate machines](fleet.md)
 - [The fleet under the real-size condition](fleet-real-size.md)
+- [The fleet's burst with three copies](fleet-burst.md)
 - [Saturated machines, and the owners after a failback](saturated-machines.md)
 - [Node failures on separate machines](node-failures-on-separate-machines.md)
 - [Node faults, measured at the client](node-faults-at-the-client.md)

@@ -404,7 +404,7 @@ A model that wrote none of these changes has reviewed them:
 
 ## The search for leftover devices
 
-`TestKernelDeviceAdministration` searched `/dev` for leftover links, and found the running host's directory in `/dev/shm`. The search now stays on the filesystem of `/dev`, which holds the links. This change has had no independent review.
+`TestKernelDeviceAdministration` searched `/dev` for leftover links, and found the running host's directory in `/dev/shm`. The search now stays on the filesystem of `/dev`, which holds the links.
 
 ## Unequal controllers and the output of `init`
 
@@ -422,10 +422,10 @@ A model that wrote none of these changes compared each with its earlier form.
 
 ## The order in which archive holders are wiped
 
-`wipeArchiveHolders` wipes the same two stores, but the group's owner last. If the other holder was the witness and the standby was down, the earlier order destroyed the owner's and the witness's stores within one recovery, which rightly needs a forced promotion. Which node held the second copy depended on the seed. This change has had no independent review.
+`wipeArchiveHolders` wipes the same two stores, but the group's owner last. If the other holder was the witness and the standby was down, the earlier order destroyed the owner's and the witness's stores within one recovery, which rightly needs a forced promotion. Which node held the second copy depended on the seed.
 ## A report that waits for its mirror
 
-`TestMirrorRepairsLostWriteAfterRebuildDelay` waited for a `complete` report while the old owner had restarted and its mirror was down. That answer is wrong if the owner's disk was restored, which only the mirror can tell. The test now waits for the same facts in the record: the whole list and its second copy. It also requires `open` until the mirror returns, and `complete` afterwards. This change has had no independent review.
+`TestMirrorRepairsLostWriteAfterRebuildDelay` waited for a `complete` report while the old owner had restarted and its mirror was down. That answer is wrong if the owner's disk was restored, which only the mirror can tell. The test now waits for the same facts in the record: the whole list and its second copy. It also requires `open` until the mirror returns, and `complete` afterwards.
 ## The allocator's limits
 
 A rebuilt standby is now evicted at 94% instead of 89%. These changes have had no independent review.
@@ -471,3 +471,15 @@ These follow from the [replica policy](replica-policy.md), and have had no indep
 | `TestMirrorSharesItsOwnersDomainOnlyWithoutAnAlternative` | Replaces the test that required no mirror in that case |
 | `TestUnreachableSuccessorThatIsNoPartnerIsRetriedLater` | Has six nodes in the domain, so that two still exchange no heartbeats |
 | The reconciler's transitions with a failed region | Also add a witness or a spare |
+
+## Reviews of the entries from "A host's next run" on
+
+Two models that wrote none of the changes compared these entries with their diffs. They found each test as strict as before, or justified by a documented change, with these exceptions:
+
+| Change | Verdict |
+|---|---|
+| `checkTransaction` | It also let a mirror share a region with a remote follower. That exemption is removed |
+| `checkRecordSettled` | Weaker: with a long `rebuild_delay`, no run requires the return to a node that was slow. Two scenarios with a short delay require it |
+| `TestSaturatedLinkKeepsTheGuaranteeForLightGroups` | Weaker than `TestSaturatedLinkKeepsItsMeasuredBudget`, which it replaced: it no longer bounds a heavy group's exposed bytes. Not repaired |
+| `TestStatusWarnsOfALinkBelowTheGuarantee` | Its workload changed after a timeout whose cause is only presumed |
+| The tests of the Kubernetes driver, the store's fixture writer and its deferring filesystem | Not reviewed |

@@ -7,3 +7,52 @@ What limits a 4-core node in the burst: the machine's network, its disk, the col
 
 ## Question 2, written before the run
 The first run was limited by the machines' CPU, and its writers also waited for the budget and the collector. Since then a commit, a read and an index merge cost less, and `guaranteed_bandwidth` exists. Does a quarter now carry its burst, and does compression of the WAN traffic help where the network costs CPU for each byte? Do two remote followers and the new mirrors hold through the loss of a region in a burst, a further node's loss and the failback, with real steal and real links? One machine has neither.
+
+## Conditions
+12 storage machines and 6 clients with 4 shared virtual cores each, and 3 controllers. Round trips of 40, 60 and 80 ms with 0.1% loss, MTU 60,000, TLS. `scripts/fleet` with 1,000 volumes, 75,000 blocks/s and `capacity` 12 GiB; the stores were 64 to 74% full. Each column is one run on different machines, so the difference between them shows nothing about the code.
+
+| | a428ca71, defaults | ce141865, `guaranteed_bandwidth` 13MB, `--compression always` |
+|---|---|---|
+| Steady, blocks/s | 72,600 | 73,600 |
+| Commit p50; p99 of the median second, ms | 26; 143 | 47; 221 |
+| Three round trips of bare TCP, p50; p99, ms | 11; 125 | 18; 123 |
+| Raw sync, p50; p99, ms | 0.7; 13 | 0.8; 21 |
+| Steal in a second, p50; p99 | 11%; 50% | 14%; 64% |
+| **Burst of 225,000, carried** | **140,000 for 50 s** | **136,000 for 60 s** |
+| Worst lag, s | 1.06 | 1.44 |
+| Worst backlog of a volume, s | 38 | 53 |
+| Longest stall, s | 7.9 | 16.6 |
+| Server CPU a block over the run; WAN bytes | 165 µs; 4,860 | 150 µs; 2,760 |
+
+No request failed, and `check` found no violation. The volume with 50 times the mean did not carry even its steady rate: 32 requests in flight at this latency are too few.
+
+## What limits the burst
+The machines were 17 to 18% idle in the burst, with a load average of 6 to 8. In the first run a node used 1.6 cores at about 120 µs a block, and the network's user-space tunnel 1.2 to 1.3.
+
+Bare TCP alone, at full speed on the load's paths, moved about 137,000 blocks/s into and out of a machine, which was then 70% busy. The burst needs about 108,000. By calculation the network therefore takes 2.2 of the 4 cores, and leaves under 100 µs for a block before any steal. The network's CPU is the largest cost, but its bandwidth is not the limit.
+
+A store's commit took 4 ms in the steady load and 11 to 18 ms in the burst, beside a raw sync of about 1 ms. Most slow requests named the stage `loss_window`, at a lag far below 5 s. Followers that wait for their collector confirm late, which may explain that; it was not shown.
+
+Wrong guess: that compression would free the tunnel's cores. It removed 43% of the WAN's bytes for 5% of the node's CPU, and no gain was visible.
+
+In both runs, nodes with 20 to 60% steal were declared slow. In the second, three nodes had lost most or all of their volumes by the burst's end, and their peers carried a third to twice as many. That removal of capacity under load was not examined.
+
+## Faults, at ce141865
+One run of 270 s on the second cluster. East was cut off and killed in a burst. A node of west was killed 70 s later, for 20 s. East returned after 117 s.
+
+| | Result |
+|---|---|
+| East is `failed` | After 10.5 s |
+| Longest outage of a volume, from its last reply | **25.8 s**, against a target of 15 s from the fault. That includes any stall of the burst before the fault |
+| Acknowledged writes lost; the oldest | 344; 0.09 s before the fault |
+| Worst lag | 1.36 s |
+| Carried after the burst, of 74,100 blocks/s | 64,000 to 73,000, with backlogs of up to 105 s |
+| East is `active`, from its return | After 129 s |
+| Failback of 333 volumes, after the load had ended | About 25 s |
+
+No generator's request failed, and `check` found no violation. The fio jobs of the four attached volumes of east failed, as a lossy failover requires.
+
+The stores were too full for three copies in two regions. Two minutes after the return, 33 volumes still had one full copy, and 3 were `exposed`. `status` estimated 11 hours for a backfill that the region's activation outran within seconds. Neither was examined.
+
+## Question 3, written before the run
+A commit of up to 64 KiB now has one round of syncs. Does every acknowledged write survive when a node, a region and all machines lose power, on disks that drop unsynced writes? One machine cannot cut the power of one process. Six small nodes answer it. This entry has no result yet.

@@ -179,7 +179,7 @@ func (c *Coordinator) checkReachability(r *recovery) error {
 	case len(unreachable) > 0 && (!isOwnerReachable || !hasRemote && c.hasRemoteStore(r.record)):
 		return c.createForceError(r, []string{describeUnsealed(unreachable)})
 	case r.cause == causeNodeLoss && !isOwnerReachable && !c.findStore(r.record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember()).isReachable(now):
-		return c.createNodeWaitError(r)
+		return unpreviewedError{c.createNodeWaitError(r)} // A suspended standby may have the only other copy.
 	case r.cause == causePromote && c.findRecoveryCause(r.group, now) == causeNone:
 		return c.checkTargetRegion(r, r.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetRegion())
 	}

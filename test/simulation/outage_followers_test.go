@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -102,6 +103,19 @@ func TestRecoveryWaitsForSealOfSpare(t *testing.T) {
 		c.requireWritesWithoutStall()
 		if err := c.promoteGroup(c.task, c.group, false); err == nil || c.group.record.Epoch != 1 {
 			c.reportFailure("the promotion returned %v at epoch %d, expected a refusal", err, c.group.record.Epoch)
+		}
+	})
+}
+
+func TestBlockedReasonWarnsThatNoFullCopyIsReachable(t *testing.T) {
+	runScenario(t, 3, 3*time.Second, func(c *scenario) {
+		c.failRegionAndSettle(north)
+		c.writeBlocks(3)
+		c.stopNode(c.findFollower(wire.Role_ROLE_MIRROR))
+		c.stopNode(c.owner)
+		c.task.SleepFor(c.timeouts.NodeTimeout + 10*time.Second)
+		if reason := c.getListedVolume().BlockedReason; !strings.Contains(reason, "would serve an empty volume") {
+			c.reportFailure("the blocked reason is %q, expected a warning of an empty volume", reason)
 		}
 	})
 }

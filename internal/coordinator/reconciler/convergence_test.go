@@ -54,7 +54,8 @@ func checkTransaction(previous, next replicaset.Set, isRegionDown bool) error {
 	for index, a := range next.Replicas {
 		for _, b := range next.Replicas[:index] {
 			isActive := a.Status == b.Status && (a.Status == replicaset.Counted || a.Status == replicaset.Learner)
-			if a.Node == b.Node || isActive && (a.Role == b.Role || a.Region == b.Region && !isRegionDown) {
+			mayShareRegion := isRegionDown && a.Role != replicaset.Mirror && b.Role != replicaset.Mirror
+			if a.Node == b.Node || isActive && (a.Role == b.Role || a.Region == b.Region && !mayShareRegion) {
 				return fmt.Errorf("the replicas on nodes %s and %s share a role or a region", a.Node, b.Node)
 			}
 		}
