@@ -42,7 +42,8 @@ One run of 270 s on the second cluster. East was cut off and killed in a burst. 
 
 | | Result |
 |---|---|
-| East is `failed` | After 10.5 s |
+| East is `failed`; its last volume is writable, by the incident | After 10.5 s; 11.0 s |
+| The killed node's last volume is writable, by the incident | After 4.7 s |
 | Longest outage of a volume, from its last reply | **25.8 s**, against a target of 15 s from the fault. That includes any stall of the burst before the fault |
 | Acknowledged writes lost; the oldest | 344; 0.09 s before the fault |
 | Worst lag | 1.36 s |

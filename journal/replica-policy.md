@@ -53,3 +53,9 @@ A node with 20 to 50% CPU steal was declared slow twice in 44 s. Without its gro
 A longer recovery time in the tracker would also keep it from being a mirror, which leaves a region of two nodes without any.
 Only the return of ownership therefore waits: for `rebuild_delay`, and twice as long after each relapse. Reading the steal time itself
 would not cover a disk's quota, which behaves alike. This was tested in the fleet model, and not on a machine with steal.
+
+## A witness without space
+
+The spare took the second node of a region of two, so nothing could replace a full witness: its volumes got `ENOSPC` until the lost region returned. The spare now takes the witness's role once the witness's node pauses first copies and its own does not. The first attempt used `IsFull`. It passed in the simulation at 97%, and failed on real processes, whose witness refused writes at 91%. There writes now resume after 1.6 s (one run; 1.8 s with 91abe14).
+
+In that state `volume show` also said that no node had room for a standby, although the spare's had. That was not fixed separately.

@@ -119,3 +119,15 @@ func TestBlockedReasonWarnsThatNoFullCopyIsReachable(t *testing.T) {
 		}
 	})
 }
+
+func TestSpareReplacesFullWitness(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.faults.allowsFullDisk = true
+		witness := c.failRegionAndSettle(north)[0]
+		c.writeBlocks(2)
+		c.fillNodeExactly(witness, 97)
+		c.task.SleepFor(lossWindow)
+		c.requireWritesWithoutStall()
+		witness.instance.store.DeleteReplica(fillerGroup)
+	})
+}

@@ -84,7 +84,11 @@ func (p *planner) findSpareToPromote(witness *replicaset.Replica) *replicaset.Re
 		return spare
 	}
 	node, spareNode := p.cluster.GetNode(witness.Node), p.cluster.GetNode(spare.Node)
-	if spareNode.isUp() && (node.isSilent() || node.IsLeaving && !spareNode.IsLeaving) {
+	// A witness refuses new data before its node counts as full. Its copy would not follow the role.
+	isShortOfSpace := node.IsFull || node.IsCopyPaused && witness.Content != replicaset.Full
+	hasMoreSpace := isShortOfSpace && !spareNode.IsCopyPaused && !spareNode.IsFull
+	isSpareBetter := !spareNode.IsLeaving && (node.IsLeaving || hasMoreSpace)
+	if spareNode.isUp() && (node.isSilent() || isSpareBetter) {
 		return spare
 	}
 	return nil
