@@ -117,3 +117,15 @@ In a run whose nodes took 150 µs a block, the WAN emulation and the controllers
 - **Kernel TLS.** The test kernel lacks it. It would remove the copies and use the processor's wider AES instructions.
 - **A codec without protobuf** for log batches and their replies. The whole library has about 2% of the profile, and a second encoder could omit a new field.
 - **Fewer packets.** A block took about 1.7 packets of NBD, counting both directions and acknowledgements. A request and its reply were about one packet each, at an MTU of 65,535.
+
+## Against 91abe14 on a quiet machine
+Three alternating runs of 91abe14 and b4f2a6f3 on an otherwise idle virtual machine with 32 AMD EPYC cores. Six nodes with 6 GiB each on tmpfs, nearly empty, without TLS; round trips of 40, 60 and 80 ms. `epochvol bench --volumes 4000 --warmup 0s --duration 10s`, from idle. No request failed.
+
+| | 91abe14 | b4f2a6f3 | With `guaranteed_bandwidth` 17MB |
+|---|---|---|---|
+| Commit p99 at 100,000 blocks/s, ms | 4,555; 512; 508 | 365; 332; 381 | 31; 61; 29 |
+| Server CPU a block at that rate, µs | 157; 115; 118 | 102; 102; 102 | 100; 104; 97 |
+| Carried of 300,000 blocks/s, in thousands | 137; 205; 215 | 182; 183; 231 | Not run |
+| Server CPU a block then, µs | 117; 80; 77 | 89; 79; 74 | Not run |
+
+The targets of 5 ms, 90 µs, 300,000 blocks/s and 60 µs are all missed. The saturated rate shows no gain.

@@ -56,4 +56,6 @@ No generator's request failed, and `check` found no violation. The fio jobs of t
 The stores were too full for three copies in two regions. Two minutes after the return, 33 volumes still had one full copy, and 3 were `exposed`. `status` estimated 11 hours for a backfill that the region's activation outran within seconds. Neither was examined.
 
 ## Question 3, written before the run
-A commit of up to 64 KiB now has one round of syncs. Does every acknowledged write survive when a node, a region and all machines lose power, on disks that drop unsynced writes? One machine cannot cut the power of one process. Six small nodes answer it. This entry has no result yet.
+A commit of up to 64 KiB now has one round of syncs. Does every acknowledged write survive when a node, a region and all machines lose power, on disks that drop unsynced writes? One machine cannot cut the power of one process. Six small nodes answer it.
+
+One run at b4f2a6f3, with 100 volumes at 600 blocks/s on nodes of one core. Power was cut for 2 s on one node, on a region, and twice on all nodes and controllers. No acknowledged write was lost, every volume kept its generation, and `check` found no violation. The longest outage was 7.3 s, and the lag reached 6.2 s. These disks keep direct writes and tear no block, so the run says little about a torn commit; the store's own tests cover that.
