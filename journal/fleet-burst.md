@@ -59,3 +59,6 @@ The stores were too full for three copies in two regions. Two minutes after the 
 A commit of up to 64 KiB now has one round of syncs. Does every acknowledged write survive when a node, a region and all machines lose power, on disks that drop unsynced writes? One machine cannot cut the power of one process. Six small nodes answer it.
 
 One run at b4f2a6f3, with 100 volumes at 600 blocks/s on nodes of one core. Power was cut for 2 s on one node, on a region, and twice on all nodes and controllers. No acknowledged write was lost, every volume kept its generation, and `check` found no violation. The longest outage was 7.3 s, and the lag reached 6.2 s. These disks keep direct writes and tear no block, so the run says little about a torn commit; the store's own tests cover that.
+
+## Question 4, written before the run
+Both quarter runs were short of CPU, of which the network's tunnel took the largest part. That can hide a limit of the product: most slow requests waited for the loss window, and followers waited for their collector. Does a quarter carry its burst when the tunnel has cores of its own, and does a node then need more than 4 cores? If not, which stage limits it? The same 12 nodes with 8 cores each answer that before a whole fleet is borrowed.
