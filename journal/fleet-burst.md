@@ -62,3 +62,18 @@ One run at b4f2a6f3, with 100 volumes at 600 blocks/s on nodes of one core. Powe
 
 ## Question 4, written before the run
 Both quarter runs were short of CPU, of which the network's tunnel took the largest part. That can hide a limit of the product: most slow requests waited for the loss window, and followers waited for their collector. Does a quarter carry its burst when the tunnel has cores of its own, and does a node then need more than 4 cores? If not, which stage limits it? The same 12 nodes with 8 cores each answer that before a whole fleet is borrowed.
+
+Two runs at 54ff5ce4 on one cluster, which differ in `guaranteed_bandwidth`:
+
+| | 13MB | 200MB |
+|---|---|---|
+| Burst of 225,000, carried for 60 s | 182,000 | 173,000 |
+| Steal in a second of the burst, p50; p99 | 16%; 54% | 21%; 60% |
+| Idle, p50 | 34% | 30% |
+| Cores of a node | 1.7 to 2.1 | 1.2 to 2.4 |
+| Worst lag; longest stall, s | 1.04; 3.2 | 1.33; 5.8 |
+| Slow requests at the stage `loss_window` | 801 of 956 | 601 of 759 |
+
+Spare cores raised the burst from about 61% to 81%, and no node needed more than 2.4 cores. The rest is not a lack of cores. Nodes without steal, whose commits took 1.5 ms, still made 1,300 writes a second wait for the loss window. The machines with 45 to 60% steal had commits of 10 to 20 ms, and one of them carried half of its share.
+
+Wrong guess: that the guarantee was too small for the burst. Fifteen times as much changed nothing.
