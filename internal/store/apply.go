@@ -50,6 +50,7 @@ type appliedState struct {
 	victimCount int64
 
 	rebuild bitmapRebuild
+	baseTrees
 
 	summaryBuffer []byte
 	foldQueue     []foldedEntry
@@ -145,7 +146,11 @@ func (s *Store) applyLoggedMutation(m *mutation) error {
 		s.applied.replicas[m.group] = r
 		s.indexMutex.Unlock()
 	}
-	if err := r.checkMutation(m); err != nil {
+	err := r.checkMutation(m)
+	if err == nil && m.kind == mutationAttachBase {
+		err = checkBaseSource(s.applied.replicas[GroupID(m.argument)], m)
+	}
+	if err != nil {
 		return fmt.Errorf("%w: replay log: %w", ErrInconsistent, err)
 	}
 	// Insertions into the index commute, so they are batched until a mutation needs their result.
@@ -162,6 +167,7 @@ func (s *Store) applyLoggedMutation(m *mutation) error {
 		}
 	}
 	effect := r.applyMutation(m)
+	r.applyBaseMutation(m, s.applied.replicas)
 	s.applied.receiptLimiter.limitReceipts(m, s.applied.replicas)
 	for _, e := range effect.foldedEntries {
 		s.applied.foldQueue = append(s.applied.foldQueue, foldedEntry{e, r, m.current})
@@ -189,10 +195,12 @@ func (s *Store) applyLoggedMutation(m *mutation) error {
 func (s *Store) updateIndex(r *replica, m *mutation) {
 	s.indexMutex.Lock()
 	defer s.indexMutex.Unlock()
+	s.updateBaseLayers(r, m)
 	switch m.kind {
 	case mutationDeleteVolume:
 		if index, exists := r.searchTrees(VolumeID(m.argument)); exists {
 			s.deleteTrees(r, index, index+1)
+			s.updateRetentionPins(r) // A detached tree takes the pins of its layers along.
 		}
 	case mutationDeleteReplica:
 		s.deleteTrees(r, 0, len(r.trees))

@@ -96,6 +96,9 @@ func (s *Store) captureManifest() *manifest {
 		position: Position(s.appliedPosition.Load()), frameNumber: applied.logEnd.FrameNumber, commitNumber: applied.logEnd.CommitNumber,
 		lastSealNumber: applied.lastSealNumber, replicas: s.listAppliedReplicas(), deletedTrees: s.index.ListDeletedTrees(),
 	}
+	for _, holder := range s.listDetachedHolders() {
+		m.detachedTrees = append(m.detachedTrees, holder.trees[0])
+	}
 	for listed := range s.pool.IterateSegments {
 		role := roleFrames
 		switch {
@@ -178,8 +181,9 @@ func (s *Store) restoreReplicas(m *manifest) error {
 	for _, t := range m.deletedTrees {
 		s.index.AddTree(t, nil)
 	}
+	s.restoreBaseTrees(m)
 	for _, r := range m.replicas {
-		s.applied.replicas[r.group], r.retentionPins = r, r.computeRetentionPins()
+		s.applied.replicas[r.group], r.retentionPins = r, s.computeAppliedPins(r)
 		for _, t := range r.trees {
 			s.index.AddTree(t, r)
 			for _, run := range m.legacyZeroRuns[t] {

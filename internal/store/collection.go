@@ -222,8 +222,10 @@ func (s *Store) collectPages() error {
 				c.pageOffset += index.PageAlignmentBytes
 				continue
 			}
-			if t := s.applied.replicas[page.Group].findTree(page.Volume); t != nil && page.Kind != index.KindManifest {
-				pages = append(pages, index.StoredPage{Page: page, Tree: t, Location: segment.MakeLocation(c.victim.Number, c.pageOffset)})
+			if page.Kind != index.KindManifest {
+				s.iterateTrees(page.Group, page.Volume, func(t *index.Tree) {
+					pages = append(pages, index.StoredPage{Page: page, Tree: t, Location: segment.MakeLocation(c.victim.Number, c.pageOffset)})
+				})
 			}
 			c.pageOffset += codec.RoundUp(uint64(index.PageHeaderBytes+len(page.Body)), index.PageAlignmentBytes)
 		}

@@ -60,13 +60,16 @@ func (s *Store) ComputeDigestAfter(group GroupID, after, at Sequence, cursor Cur
 }
 
 // ComputeDigests is one step of ComputeDigest, without reading data, for all of states in one walk of
-// the index. states must be sorted and pinned, and must not exceed the horizon.
+// the index. states must be sorted and pinned, and must not exceed the horizon. The replica must have no base.
 func (s *Store) ComputeDigests(group GroupID, states []Sequence, cursor Cursor) (digests []Digest, err error) {
 	requirement := requireState(states[len(states)-1])
 	requirement.foldedThrough = requirement.stateAt
 	err = s.readReplica(group, requirement, func(view *replicaView, _ *readPlan) (err error) {
 		if requirement.stateAt > view.horizon {
 			return fmt.Errorf("compute digests: group=%d state=%d exceeds horizon=%d", group, requirement.stateAt, view.horizon)
+		}
+		if len(view.applied.listLayers(cursor.Volume)) > 0 {
+			return fmt.Errorf("compute digests: group=%d has a base", group)
 		}
 		digests, err = sumIndexedStates(view, states, cursor)
 		return err

@@ -8,7 +8,7 @@ import (
 
 // manifest is the applied state without the index pages. It is encoded as integers in the order
 // of the fields, with the length before each list. The receipts of the replicas follow, and then
-// their reclamation state.
+// their reclamation state and their bases.
 type manifest struct {
 	position Position
 	// frameNumber and commitNumber are those of the first frame to replay.
@@ -17,6 +17,7 @@ type manifest struct {
 	segments                  []manifestSegment
 	deletedTrees              []*index.Tree
 	replicas                  []*replica
+	detachedTrees             []*index.Tree
 	// legacyZeroRuns is the second result of index.ReadTree. It is never encoded.
 	legacyZeroRuns map[*index.Tree][]index.Version
 }
@@ -53,7 +54,8 @@ func (m *manifest) encodeManifest() []byte {
 	for _, r := range m.replicas {
 		buffer = appendReplica(buffer, r)
 	}
-	return appendManifestReclamation(appendManifestReceipts(buffer, m.replicas), m.replicas)
+	buffer = appendManifestReclamation(appendManifestReceipts(buffer, m.replicas), m.replicas)
+	return appendManifestBases(buffer, m.replicas, m.detachedTrees)
 }
 
 func decodeManifest(data []byte) (*manifest, error) {
@@ -77,6 +79,7 @@ func decodeManifest(data []byte) (*manifest, error) {
 	}
 	readManifestReceipts(d, m.replicas)
 	readManifestReclamation(d, m.replicas)
+	m.readBases(d)
 	d.RequireCondition(len(d.Data) == 0, "manifest length")
 	return m, d.Err
 }

@@ -30,6 +30,8 @@ const (
 	mutationUnpinRanges
 	mutationDropPrefix
 	mutationRestoreVolume
+	mutationAttachBase
+	mutationReleaseBase
 )
 
 // mutationOverheadBytes is what a mutation or a record counts for in a size limit, besides its data.
@@ -39,7 +41,7 @@ type mutation struct {
 	kind     mutationKind
 	group    GroupID
 	sequence Sequence
-	// argument is the range's start, the archive's epoch or the volume.
+	// argument is the range's start, the archive's epoch, the volume or the base's source.
 	argument uint64
 	entry    *entry
 	details  *mutationDetails
@@ -50,6 +52,7 @@ type mutation struct {
 type mutationDetails struct {
 	entries  []*entry
 	pins     []Sequence
+	volumes  []VolumeID
 	metadata []byte
 	receipts *receipt.Table
 }
@@ -93,7 +96,8 @@ func (s *Store) SetPins(group GroupID, pins []Sequence) {
 // CutReplica removes everything above sequence. Unless archive is 0, the removed tail records are added
 // to the archive of that epoch. If sequence is below the horizon, the replica ends at the highest
 // covered pin or range end at or below sequence, or becomes empty. Pins and metadata remain.
-// With unpinned ranges it becomes empty, unless sequence is a pin in the first range.
+// With unpinned ranges it becomes empty, unless sequence is a pin in the first range. It also becomes
+// empty instead of ending below a state that is another replica's base.
 func (s *Store) CutReplica(group GroupID, sequence Sequence, archive Epoch) {
 	s.addMutation(mutation{kind: mutationCut, group: group, sequence: sequence, argument: uint64(archive)})
 }
@@ -136,6 +140,7 @@ func (s *Store) RepairBlock(group GroupID, version Version) {
 		panic(fmt.Sprintf("repair block: group=%d blockCount=%d dataBytes=%d is not one block of data", group, version.BlockCount, len(version.Data)))
 	}
 	s.addMutation(mutation{kind: mutationRepairBlock, group: group, entry: newVersionEntry(group, version)})
+	s.insertRepairedBaseBlock(group, version)
 }
 
 func newCheckedEntry(group GroupID, record *Record) *entry {
@@ -185,8 +190,14 @@ func (s *Store) addMutation(m mutation) {
 	s.position++
 	switch m.kind {
 	case mutationInsertVersions:
-		m.details.entries = slices.DeleteFunc(m.details.entries, func(e *entry) bool { return r.isCovered(e.sequence) })
-		r.indexPosition = s.position
+		m.details.entries = slices.DeleteFunc(m.details.entries, func(e *entry) bool { return r.isCovered(e.sequence) && !r.isBaseCopy(e) })
+		if !r.hasBase() || slices.ContainsFunc(m.details.entries, func(e *entry) bool { return !r.isBaseCopy(e) }) {
+			r.indexPosition = s.position
+		}
+	case mutationAttachBase:
+		r.resetPosition = s.position
+	case mutationCut:
+		s.extendCutBelowBase(r, &m)
 	case mutationRepairBlock, mutationRestoreVolume:
 		r.indexPosition = s.position
 	case mutationSetPins:
@@ -200,6 +211,7 @@ func (s *Store) addMutation(m mutation) {
 	if r.applyMutation(&m).isTailReset {
 		r.resetPosition = s.position
 	}
+	r.applyBaseMutation(&m, s.replicas)
 	s.receiptLimiter.limitReceipts(&m, s.replicas)
 	m.current = r
 	s.pendingMutations = append(s.pendingMutations, m)
@@ -252,6 +264,8 @@ func appendMutation(buffer []byte, m *mutation) []byte {
 		return codec.AppendByteString(buffer, m.details.metadata)
 	case mutationMergeReceipts:
 		return codec.AppendIntegerList(buffer, m.details.receipts.EncodeTable())
+	case mutationAttachBase:
+		return codec.AppendIntegerList(codec.AppendIntegers(buffer, uint64(m.sequence), m.argument), m.details.volumes)
 	default:
 		return codec.AppendIntegers(buffer, uint64(m.sequence), m.argument)
 	}
@@ -275,8 +289,11 @@ func decodeMutations(payload []byte, locations []segment.Location) ([]mutation, 
 			m.details = &mutationDetails{metadata: d.ReadByteString()}
 		case mutationMergeReceipts:
 			m.details = &mutationDetails{receipts: new(readReceipts(d))}
+		case mutationAttachBase:
+			m.sequence, m.argument = Sequence(d.ReadInteger()), d.ReadInteger()
+			m.details = &mutationDetails{volumes: codec.ReadIntegerList[VolumeID](d)}
 		default:
-			d.RequireCondition(m.kind >= mutationAppend && m.kind <= mutationRestoreVolume, "mutation kind")
+			d.RequireCondition(m.kind >= mutationAppend && m.kind <= mutationReleaseBase, "mutation kind")
 			m.sequence, m.argument = Sequence(d.ReadInteger()), d.ReadInteger()
 		}
 		for e := range m.iterateEntries {

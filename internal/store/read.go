@@ -70,6 +70,9 @@ func (s *Store) planBlocks(view *replicaView, window *blockWindow, at Sequence, 
 		if err := window.mergeIndex(view.reader, view.applied.findTree(window.volume), view.getIndexLimit(at)); err != nil {
 			return err
 		}
+		if err := window.mergeBase(view, at); err != nil {
+			return err
+		}
 		plan.reads = slices.Grow(plan.reads, len(window.sources))
 	}
 	for index, source := range window.sources {
@@ -109,6 +112,11 @@ func (s *Store) ReadVersion(group GroupID, volume VolumeID, block uint64, sequen
 			window.mergeEntry(view.tail[index], blocks)
 		} else if err := window.mergeIndex(view.reader, view.applied.findTree(volume), sequence); err != nil {
 			return err
+		}
+		if sequence == BaseSequence {
+			if err := window.mergeBase(view, sequence); err != nil {
+				return err
+			}
 		}
 		source := window.sources[0]
 		if source.sequence != sequence || sequence == 0 || containsVolume(view.deletedVolumes, volume) {

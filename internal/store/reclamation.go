@@ -69,7 +69,7 @@ func (r *replica) applyReclamation(m *mutation) {
 		if slices.ContainsFunc(m.details.entries, isDropped) {
 			r.droppedThrough = 0
 		}
-	case mutationAddRange, mutationCut:
+	case mutationAddRange, mutationAttachBase, mutationCut:
 		if len(r.ranges) == 1 {
 			r.reclamation = reclamation{}
 		}

@@ -70,7 +70,7 @@ func (s *Store) recoverState() error {
 	for group, r := range applied.replicas {
 		current := *r
 		current.setRanges(r.ranges)
-		current.tail, current.trees, current.retentionPins = slices.Clone(r.tail), nil, nil
+		current.tail, current.trees, current.retentionPins, current.baseLayers = slices.Clone(r.tail), nil, nil, nil
 		current.receipts = r.receipts.CopyRange(0, uint64(maxSequence))
 		s.replicas[group] = &current
 	}

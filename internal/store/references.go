@@ -72,15 +72,27 @@ func (s *Store) findReferences(blocks []log.StoredBlock, visit func(blockIndex i
 	return nil
 }
 
-func (s *Store) findTreeReferences(reader *index.Reader, identity log.BlockIdentity, visit func(heldReference)) error {
-	t := s.applied.replicas[identity.Group].findTree(identity.Volume)
-	walk := makeLiveBlockWalk(func(version *index.Version) {
-		if version.MatchesSequence(identity.Sequence) {
-			visit(heldReference{BlockIdentity: identity, BlockReference: version.GetReference(), tree: t})
+// findTreeReferences calls visit only if it succeeds.
+func (s *Store) findTreeReferences(reader *index.Reader, identity log.BlockIdentity, visit func(heldReference)) (err error) {
+	references := make([]heldReference, 0, 2)
+	s.iterateTrees(identity.Group, identity.Volume, func(t *index.Tree) {
+		walk := makeLiveBlockWalk(func(version *index.Version) {
+			if version.MatchesSequence(identity.Sequence) {
+				references = append(references, heldReference{BlockIdentity: identity, BlockReference: version.GetReference(), tree: t})
+			}
+		})
+		walk.Blocks = index.MakeRange(identity.Block, identity.Block+1)
+		if err == nil {
+			err = reader.WalkTree(t, &walk)
 		}
 	})
-	walk.Blocks = index.MakeRange(identity.Block, identity.Block+1)
-	return reader.WalkTree(t, &walk)
+	if err != nil {
+		return err
+	}
+	for _, found := range references {
+		visit(found)
+	}
+	return nil
 }
 
 // moveReferences reads no leaf. The old locations are free when it returns. It leaves its

@@ -74,7 +74,7 @@ func (s *Store) listCandidatesFromIndex() error {
 			c.candidates = append(c.candidates, log.StoredBlock{BlockIdentity: identity, Location: address})
 		}
 	}
-	for _, r := range s.listAppliedReplicas() {
+	for _, r := range append(s.listAppliedReplicas(), s.listDetachedHolders()...) {
 		for _, e := range r.listEntries() {
 			for dataIndex, block := range e.blocks {
 				addCandidate(log.BlockIdentity{Group: r.group, Volume: e.volume, Block: e.getLayout().getBlock(dataIndex), Sequence: e.sequence}, block.Location)
@@ -196,11 +196,14 @@ type volumeKey struct {
 	volume VolumeID
 }
 
-// listDeletedVolumes returns the volumes whose live blocks may belong to a deleted tree.
+// listDeletedVolumes returns the volumes whose live blocks may belong to a deleted or a detached tree.
 func (s *Store) listDeletedVolumes() map[volumeKey]bool {
 	volumes := map[volumeKey]bool{}
 	for _, t := range s.index.ListDeletedTrees() {
 		volumes[volumeKey{t.Group, t.Volume}] = true
+	}
+	for key := range s.applied.detached {
+		volumes[key] = true
 	}
 	return volumes
 }

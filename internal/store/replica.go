@@ -31,6 +31,8 @@ type replica struct {
 	metadata       []byte
 	receipts       receipt.Table
 	reclamation
+	// baseSources is nil unless the replica has a base. It is never modified.
+	baseSources []baseSource
 
 	// The following fields belong to the current state.
 
@@ -43,8 +45,11 @@ type replica struct {
 
 	// trees is sorted by volume.
 	trees []*index.Tree
-	// retentionPins is pins and the implicit pins, sorted.
+	// retentionPins is pins, the implicit pins and those of other replicas' layers, sorted.
 	retentionPins []Sequence
+	hasLayerPins  bool
+	// baseLayers is sorted by volume.
+	baseLayers []baseLayer
 }
 
 type archive struct {
@@ -127,6 +132,10 @@ func (r *replica) checkMutation(m *mutation) error {
 			return fmt.Errorf("add range (%d, %d]: group=%d: it must end at or below horizon=%d, or be empty and above end=%d",
 				start, m.sequence, r.group, r.horizon, r.getEnd())
 		}
+	case mutationAttachBase:
+		if r.ranges[0].End > 0 {
+			return fmt.Errorf("attach base: group=%d already has the range (0, %d]", r.group, r.ranges[0].End)
+		}
 	case mutationDropPrefix:
 		if m.sequence > r.horizon {
 			return fmt.Errorf("drop prefix: group=%d end=%d exceeds horizon=%d", r.group, m.sequence, r.horizon)
@@ -170,6 +179,9 @@ func (r *replica) applyMutation(m *mutation) (effect mutationEffect) {
 			effect.foldedEntries, effect.isTailReset = r.resetTail(m.sequence), true
 		}
 		r.mergeRange(Range{Sequence(m.argument), m.sequence})
+	case mutationAttachBase:
+		r.horizon = max(r.horizon, BaseSequence)
+		r.mergeRange(Range{End: BaseSequence})
 	case mutationSetPins:
 		r.pins = m.details.pins
 	case mutationCut:
@@ -244,6 +256,14 @@ func (r *replica) cutReplica(sequence Sequence) (removed []*entry, isBelowHorizo
 		r.ranges[len(r.ranges)-1].End = sequence
 		return removed, false
 	}
+	end := r.findIndexCutEnd(sequence)
+	r.ranges = slices.DeleteFunc(r.ranges, func(covered Range) bool { return covered.Start != 0 && covered.Start >= end })
+	r.ranges[len(r.ranges)-1].End = end
+	return r.resetTail(end), true
+}
+
+// findIndexCutEnd returns the replica's end after a cut to sequence, which is below the horizon.
+func (r *replica) findIndexCutEnd(sequence Sequence) Sequence {
 	end := Sequence(0)
 	for _, pin := range r.computeRetentionPins() {
 		if pin <= sequence && r.isCovered(pin) && r.unpinnedThrough == 0 {
@@ -253,9 +273,7 @@ func (r *replica) cutReplica(sequence Sequence) (removed []*entry, isBelowHorizo
 	if r.unpinnedThrough > 0 && r.checkStateHeld(sequence) == nil {
 		end = sequence
 	}
-	r.ranges = slices.DeleteFunc(r.ranges, func(covered Range) bool { return covered.Start != 0 && covered.Start >= end })
-	r.ranges[len(r.ranges)-1].End = end
-	return r.resetTail(end), true
+	return end
 }
 
 // archiveEntries adds entries to an archive, and returns those whose sequence it already has.

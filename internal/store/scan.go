@@ -77,27 +77,22 @@ func (v *versionScan) includesSequence(sequence Sequence) bool {
 }
 
 func (v *versionScan) scanReplica(view *replicaView) error {
-	var trees []*index.Tree
-	if view.applied != nil && v.sequences.Start < v.sequences.End {
-		treeIndex, _ := view.applied.searchTrees(v.cursor.Volume)
-		trees = view.applied.trees[treeIndex:]
-	}
 	walk := index.Walk{MaxLeafCount: stepLeafCount, After: v.sequences.Start, VisitLeaf: v.scanLeaf}
 	walk.SkipsUnchanged = true
 	if walk.After == 0 && !v.omitsData {
 		walk.MaxLeafCount = denseStepLeafCount
 	}
 	v.isDone = true
-	for _, t := range trees {
-		if t.Volume != v.cursor.Volume {
-			v.cursor = Cursor{Volume: t.Volume}
+	for _, volume := range v.listScannedVolumes(view.applied) {
+		if volume != v.cursor.Volume {
+			v.cursor = Cursor{Volume: volume}
 		}
-		if containsVolume(view.deletedVolumes, t.Volume) || v.cursor.Block >= maxBlockCount {
+		if containsVolume(view.deletedVolumes, volume) || v.cursor.Block >= maxBlockCount {
 			continue
 		}
 		if walk.MaxLeafCount > 0 {
 			walk.Blocks = index.MakeRange(v.cursor.Block, maxBlockCount)
-			if err := view.reader.WalkTree(t, &walk); err != nil {
+			if err := v.scanVolume(view, &walk); err != nil {
 				return err
 			}
 			v.cursor.Block = walk.Blocks.Start
@@ -121,6 +116,13 @@ func (v *versionScan) scanReplica(view *replicaView) error {
 		}
 	}
 	return nil
+}
+
+func (v *versionScan) scanVolume(view *replicaView, walk *index.Walk) error {
+	if layers := view.applied.listLayers(v.cursor.Volume); len(layers) > 0 && v.includesSequence(BaseSequence) && !v.omitsData {
+		return v.scanWithBase(view, layers, walk)
+	}
+	return view.reader.WalkTree(view.applied.findTree(v.cursor.Volume), walk)
 }
 
 func (v *versionScan) scanLeaf(versions []index.Version, bounds index.Range) uint64 {
@@ -195,7 +197,12 @@ func (s *Store) estimateRangeBytes(group GroupID, r Range, zeroRunBytes uint64) 
 			}
 			sizeBytes += blockCount*BlockSizeBytes + zeroRunCount*zeroRunBytes
 		}
-		return nil
+		if r.Start >= BaseSequence {
+			return nil
+		}
+		baseBytes, err := estimateBaseBytes(view)
+		sizeBytes = max(sizeBytes, baseBytes) // The replica's own versions may be copies of the base.
+		return err
 	})
 	return sizeBytes, err
 }

@@ -96,6 +96,7 @@ type counters struct {
 func OpenStore(options Options) (*Store, error) {
 	s := &Store{options: options.applyDefaults(), replicas: map[GroupID]*replica{}}
 	s.applied.replicas = map[GroupID]*replica{}
+	s.applied.baseTrees = baseTrees{layerPins: map[*index.Tree][]Sequence{}, detached: map[volumeKey][]*replica{}}
 	s.index = index.NewIndex(index.Options{
 		Storage: indexStorage{s}, Mutex: &s.indexMutex, LeafVersionCount: s.options.LeafVersionCount,
 	})

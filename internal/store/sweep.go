@@ -12,22 +12,31 @@ const stepLeafCount = 128
 // GetPins implements index.Retention.
 func (r *replica) GetPins() []Sequence { return r.retentionPins }
 
-// GetDroppedThrough implements index.Retention.
-func (r *replica) GetDroppedThrough() Sequence { return r.droppedThrough }
+// GetDroppedThrough implements index.Retention. The sweep waits while a base needs the prefix.
+func (r *replica) GetDroppedThrough() Sequence {
+	if r.hasLayerPins {
+		return 0
+	}
+	return r.droppedThrough
+}
 
 // FinishSweep implements index.Retention.
 func (r *replica) FinishSweep() {
-	if !r.isSweeping() {
+	if !r.isSweeping() && !r.hasLayerPins {
 		r.droppedThrough = 0
 	}
 }
 
 func (r *replica) isSweeping() bool { return slices.ContainsFunc(r.trees, (*index.Tree).IsSweeping) }
 
-// deleteTrees detaches r.trees[startIndex:endIndex]. The caller holds indexMutex for writing.
+// deleteTrees removes r.trees[startIndex:endIndex]. The caller holds indexMutex for writing.
 func (s *Store) deleteTrees(r *replica, startIndex, endIndex int) {
 	for _, t := range r.trees[startIndex:endIndex] {
-		s.index.DeleteTree(t)
+		if s.applied.layerPins[t] != nil {
+			s.detachTree(t)
+		} else {
+			s.index.DeleteTree(t)
+		}
 	}
 	r.trees = slices.Delete(r.trees, startIndex, endIndex)
 }
@@ -35,9 +44,9 @@ func (s *Store) deleteTrees(r *replica, startIndex, endIndex int) {
 // updateRetentionPins schedules a sweep if a pin or a prefix was removed.
 // The caller holds indexMutex for writing.
 func (s *Store) updateRetentionPins(r *replica) {
-	s.startDropSweep(r)
 	oldPins := r.retentionPins
-	r.retentionPins = r.computeRetentionPins()
+	r.retentionPins = s.computeAppliedPins(r)
+	s.startDropSweep(r)
 	if !slices.ContainsFunc(oldPins, func(pin Sequence) bool { return index.FindNextPin(r.retentionPins, pin) != pin }) {
 		return
 	}

@@ -30,6 +30,14 @@ func listVisibleBlocks(view *replicaView, q visibleQuery) ([]visibleBlock, uint6
 	if q.blocks.Start >= q.blocks.End || containsVolume(view.deletedVolumes, q.volume) {
 		return nil, q.blocks.End, nil
 	}
+	if layers := view.listLayers(q.volume, q.at); len(layers) > 0 {
+		return listBlocksWithBase(view, q, layers)
+	}
+	return listOwnBlocks(view, q)
+}
+
+// listOwnBlocks is listVisibleBlocks without the base.
+func listOwnBlocks(view *replicaView, q visibleQuery) ([]visibleBlock, uint64, error) {
 	var tail []*entry
 	for _, e := range view.tail[:countThrough(view.tail, q.at)] {
 		if layout := e.getLayout(); e.volume == q.volume && layout.start < q.blocks.End && layout.end > q.blocks.Start {

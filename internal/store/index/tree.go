@@ -67,6 +67,9 @@ func (x *Index) AddTree(t *Tree, retention Retention) {
 	x.queueTree(t)
 }
 
+// SetRetention gives a tree that is not deleted another Retention. The caller holds the mutex.
+func (*Index) SetRetention(t *Tree, retention Retention) { t.retention = retention }
+
 // DeleteTree leaves a tree that no reader can reach any more to FreeDeletedTrees.
 func (x *Index) DeleteTree(t *Tree) {
 	t.retention, t.needsSweep = nil, false

@@ -1,0 +1,125 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+)
+
+// A replica's base is a pinned state of another replica, its source. The replica behaves as if one
+// record at BaseSequence had written that state: every read, scan and digest falls back to the base
+// for a block without a version of its own. The caller copies the base with ScanVersions and
+// InsertVersions, and then calls ReleaseBase.
+//
+// Until then the store keeps the source's state through every mutation of the source (base_trees.go).
+// base_reads.go has the fallback.
+
+// BaseSequence is the sequence of each block of a base.
+const BaseSequence Sequence = 1
+
+// baseSource is a state on which a base depends.
+type baseSource struct {
+	group    GroupID
+	sequence Sequence
+}
+
+// AttachBase gives group the range (0, BaseSequence], which holds volumes as source had them at
+// sequence. The replica must lack that range. sequence must be a pin of source, in its first range
+// and at or below its horizon. Otherwise AttachBase changes nothing and returns ErrNotRetained.
+func (s *Store) AttachBase(group, source GroupID, sequence Sequence, volumes []VolumeID) error {
+	m := mutation{
+		kind: mutationAttachBase, group: group, sequence: sequence, argument: uint64(source),
+		details: &mutationDetails{volumes: slices.Compact(slices.Sorted(slices.Values(volumes)))},
+	}
+	s.mutex.Lock()
+	err := checkBaseSource(s.replicas[source], &m)
+	s.mutex.Unlock()
+	if err == nil {
+		s.addMutation(m)
+	}
+	return err
+}
+
+// ReleaseBase ends the fallback to the base. The replica must have each version that a scan of
+// (0, BaseSequence] has returned. DropPrefix and a cut to 0 release the base too.
+func (s *Store) ReleaseBase(group GroupID) {
+	s.addMutation(mutation{kind: mutationReleaseBase, group: group})
+}
+
+// HasBase reports whether the replica still depends on its base.
+func (s *Store) HasBase(group GroupID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.replicas[group].hasBase()
+}
+
+// IsBaseSource reports whether another replica's base is a state of group. Its cost is proportional
+// to the number of replicas.
+func (s *Store) IsBaseSource(group GroupID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.findLastSourceSequence(group) > 0
+}
+
+// hasBase accepts a nil replica.
+func (r *replica) hasBase() bool { return r != nil && r.baseSources != nil }
+
+// checkBaseSource returns an error unless source, which may be nil, holds the state that m attaches.
+func checkBaseSource(source *replica, m *mutation) error {
+	isHeld := source != nil && source.group != m.group && slices.Contains(source.pins, m.sequence) &&
+		m.sequence > 0 && m.sequence <= min(source.horizon, source.ranges[0].End) && source.unpinnedThrough == 0
+	isDeleted := func(volume VolumeID) bool { return containsVolume(source.deletedVolumes, volume) }
+	if !isHeld || slices.ContainsFunc(m.details.volumes, isDeleted) {
+		return fmt.Errorf("attach base: group=%d source=%d sequence=%d volumes=%v: %w",
+			m.group, m.argument, m.sequence, m.details.volumes, ErrNotRetained)
+	}
+	return nil
+}
+
+// applyBaseMutation follows the rest of applyMutation. replicas is the state that contains r.
+func (r *replica) applyBaseMutation(m *mutation, replicas map[GroupID]*replica) {
+	switch {
+	case m.kind == mutationAttachBase:
+		source := replicas[GroupID(m.argument)]
+		r.baseSources = append([]baseSource{{source.group, m.sequence}}, source.baseSources...)
+	case m.kind == mutationReleaseBase, m.kind == mutationDeleteReplica, r.ranges[0].End < BaseSequence:
+		r.baseSources = nil
+	}
+}
+
+// findLastSourceSequence returns the highest sequence of group on which a base depends, or 0.
+// The caller holds Store.mutex.
+func (s *Store) findLastSourceSequence(group GroupID) (last Sequence) {
+	for _, r := range s.replicas {
+		for _, source := range r.baseSources {
+			if source.group == group {
+				last = max(last, source.sequence)
+			}
+		}
+	}
+	return last
+}
+
+// extendCutBelowBase makes the cut m empty the replica r if it would end below a state that a base
+// needs. One index cannot hold that state and the new history, which reuses its sequences.
+func (s *Store) extendCutBelowBase(r *replica, m *mutation) {
+	if m.sequence >= r.horizon {
+		return
+	}
+	if end := r.findIndexCutEnd(m.sequence); end > 0 && end < s.findLastSourceSequence(r.group) {
+		m.sequence = 0
+	}
+}
+
+// isBaseCopy reports whether e is a version that r may so far hold only in its base.
+func (r *replica) isBaseCopy(e *entry) bool { return r.hasBase() && e.sequence == BaseSequence }
+
+// insertRepairedBaseBlock follows the repair of version, which cannot change the block in the base.
+func (s *Store) insertRepairedBaseBlock(group GroupID, version Version) {
+	if version.Sequence != BaseSequence || !s.HasBase(group) {
+		return
+	}
+	s.InsertVersions(group, []Version{version})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.replicas[group].indexPosition = s.position
+}
