@@ -95,6 +95,8 @@ func describePendingVolume(volume *epochvolv1.Volume) string {
 	switch {
 	case volume.GetBlockedReason() != "":
 		return fmt.Sprintf("%s is blocked: %s", volume.GetName(), volume.GetBlockedReason())
+	case volume.GetIsCloning():
+		return fmt.Sprintf("%s waits until another region holds its data", volume.GetName())
 	case volume.GetTargetRegion() != "":
 		return fmt.Sprintf("%s is moving to %s", volume.GetName(), volume.GetTargetRegion())
 	case volume.GetIsServing() && isWitnessPending(volume):

@@ -66,6 +66,8 @@ func formatVolumeState(volume *epochvolv1.Volume) string {
 	switch {
 	case volume.GetBlockedReason() != "":
 		return "blocked"
+	case volume.GetIsCloning():
+		return "cloning"
 	case volume.GetTargetRegion() != "":
 		return "moving"
 	case !volume.GetIsServing():

@@ -66,16 +66,18 @@ func (a *application) sendInBatches(operation string, names []string, sendBatch 
 
 func newVolumeCreateCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
-		Use: "create NAME --size SIZE --region REGION", Short: "Create volumes, and print their NBD URIs once they are served",
+		Use: "create NAME {--size SIZE --region REGION | --from SOURCE[+SNAPSHOT]}", Short: "Create volumes, and print their NBD URIs once they are served",
 		Example: "  epochvol volume create db --size 200GiB --region east\n" +
-			"  epochvol volume create db --size 200GiB --region east --standby west --mode sync --count 3 --group orders",
+			"  epochvol volume create db --size 200GiB --region east --standby west --mode sync --count 3 --group orders\n" +
+			"  epochvol volume create staging --from db+nightly",
 		Args: requireNames("volume", 1, 1), ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	request := &epochvolv1.CreateVolumesRequest{}
 	var size config.ByteSize
 	flags := command.Flags()
-	flags.Var(&size, "size", "size of each volume, such as 200GiB (required)")
-	app.addRegionFlag(command, &request.Region, "region", "home region (required)")
+	flags.Var(&size, "size", "size of each volume, such as 200GiB (required without --from)")
+	app.addRegionFlag(command, &request.Region, "region", "home region (required without --from)")
+	source := flags.String("from", "", "clone `SOURCE[+SNAPSHOT]`, a volume or a group, whose settings are the defaults")
 	app.addRegionFlag(command, &request.StandbyRegion, "standby", "region of the full copy (default: spread over the other two)")
 	flags.StringVar(&request.Mode, "mode", "async", "async, or sync for flushes that survive the loss of a region")
 	flags.Var(nameFlag{"group", &request.Group}, "group", "consistency group, whose volumes fail over to one common point")
@@ -85,43 +87,43 @@ func newVolumeCreateCommand(app *application) *cobra.Command {
 	limits := addLimitFlags(command, true)
 	count := flags.Int("count", 0, "create `N` volumes, NAME-1 ... NAME-N")
 	isJSON, wait := addJSONFlag(command), addWaitFlags(command)
-	// These fail only for an unknown flag.
-	_, _ = command.MarkFlagRequired("size"), command.MarkFlagRequired("region")
 	command.MarkFlagsMutuallyExclusive("json", "no-wait")
+	command.PreRun = func(*cobra.Command, []string) {
+		if !flags.Changed("from") { // These fail only for an unknown flag.
+			_, _ = command.MarkFlagRequired("size"), command.MarkFlagRequired("region")
+		}
+	}
 
 	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
 		names, err := expandVolumeNames(command, arguments, *count)
 		if err != nil {
 			return err
 		}
-		if err := validateVolumeSize(size); err != nil {
+		if err := validateVolumeSize(size); err != nil && flags.Changed("size") {
 			return err
 		}
 		if err := validateMode(request.Mode); err != nil {
 			return err
 		}
-		if len(names) > client.MaxNamesPerRequest {
-			if err := checkVolumeNamesUnused(ctx, admin, names); err != nil {
-				return err
-			}
-			if err := checkQuota(ctx, admin, request.Tenant, size*config.ByteSize(len(names))); err != nil {
-				return err
-			}
-		}
 		request.SizeBytes = uint64(size)
 		request.MaxIops, request.MaxBandwidthBytes = limits.iops.value, limits.bandwidth.value
-		var warnings []string // Those of the last batch include the earlier ones.
-		err = app.sendInBatches("create volumes", names, func(batch []string) error {
-			request.Names = batch
-			response, err := admin.CreateVolumes(ctx, request)
-			warnings = response.GetWarnings()
-			return err
-		})
-		app.printWarnings(warnings)
+		waitUntilServed := admin.WaitUntilServing
+		if flags.Changed("from") {
+			if request.Clone, err = parseCloneSource(*source, names); err != nil {
+				return err
+			}
+			if !flags.Changed("mode") {
+				request.Mode = ""
+			}
+			waitUntilServed = createCloneWaiter(admin)
+			names, err = app.createClones(ctx, admin, request)
+		} else {
+			err = app.createEmptyVolumes(ctx, admin, request, names)
+		}
 		if err != nil || wait.isDisabled {
 			return err
 		}
-		volumes, err := app.waitForVolumes(ctx, wait.timeout, "wait until served", names, admin.WaitUntilServing)
+		volumes, err := app.waitForVolumes(ctx, wait.timeout, "wait until served", names, waitUntilServed)
 		if err != nil {
 			return err
 		}
@@ -137,6 +139,27 @@ func newVolumeCreateCommand(app *application) *cobra.Command {
 		return nil
 	})
 	return command
+}
+
+// createEmptyVolumes sends request for each batch of names.
+func (a *application) createEmptyVolumes(ctx context.Context, admin *client.Client, request *epochvolv1.CreateVolumesRequest, names []string) error {
+	if len(names) > client.MaxNamesPerRequest {
+		if err := checkVolumeNamesUnused(ctx, admin, names); err != nil {
+			return err
+		}
+		if err := checkQuota(ctx, admin, request.Tenant, config.ByteSize(request.SizeBytes)*config.ByteSize(len(names))); err != nil {
+			return err
+		}
+	}
+	var warnings []string // Those of the last batch include the earlier ones.
+	err := a.sendInBatches("create volumes", names, func(batch []string) error {
+		request.Names = batch
+		response, err := admin.CreateVolumes(ctx, request)
+		warnings = response.GetWarnings()
+		return err
+	})
+	a.printWarnings(warnings)
+	return err
 }
 
 // checkVolumeNamesUnused finds a duplicate before the first of several requests, since only each single request is atomic.

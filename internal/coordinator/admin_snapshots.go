@@ -46,27 +46,43 @@ func (c *Coordinator) CreateSnapshot(task *eventloop.Task, request *epochvolv1.C
 			return nil, createError(connect.CodeAlreadyExists, "group %s already has a snapshot %q", g.record.Name, request.Name)
 		case existing != nil:
 			return nil, createError(connect.CodeAlreadyExists, "%s already has a snapshot %q", request.Target, request.Name)
-		case len(g.record.Snapshots) >= maxSnapshotCount:
+		case countSnapshots(g.record, false) >= maxSnapshotCount:
 			return nil, createError(connect.CodeResourceExhausted, "%s has reached the limit of %d snapshots", request.Target, maxSnapshotCount)
 		}
 		if err := checkTargetRestored(g.record, request.Target); err != nil {
 			return nil, err
 		}
 		next := proto.CloneOf(g.record)
-		next.LastSnapshotId++
-		snapshot := &wire.SnapshotRecord{
-			Id: next.LastSnapshotId, Name: request.Name, CreateUnixNanoseconds: c.getUnixNanoseconds(), RequestId: tag,
-			SizeBytesByVolume: map[uint32]uint64{},
-			RequiresId:        true,
-		}
-		for _, volume := range next.Volumes {
-			if !volume.IsRestoring() {
-				snapshot.SizeBytesByVolume[volume.Id] = volume.SizeBytes
-			}
-		}
-		next.Snapshots = append(next.Snapshots, snapshot)
+		c.addSnapshot(next, request.Name, tag)
 		return []quorum.Transaction{createGroupPut(next)}, nil
 	})
+}
+
+// addSnapshot adds a pending snapshot to next, for the request with tag.
+func (c *Coordinator) addSnapshot(next *wire.GroupRecord, name string, tag uint64) *wire.SnapshotRecord {
+	next.LastSnapshotId++
+	snapshot := &wire.SnapshotRecord{
+		Id: next.LastSnapshotId, Name: name, CreateUnixNanoseconds: c.getUnixNanoseconds(), RequestId: tag,
+		SizeBytesByVolume: map[uint32]uint64{},
+		RequiresId:        true,
+	}
+	for _, volume := range next.Volumes {
+		if !volume.IsRestoring() {
+			snapshot.SizeBytesByVolume[volume.Id] = volume.SizeBytes
+		}
+	}
+	next.Snapshots = append(next.Snapshots, snapshot)
+	return snapshot
+}
+
+// countSnapshots counts either the snapshots that the coordinator has taken for clones, or the others.
+func countSnapshots(record *wire.GroupRecord, isForClones bool) (count int) {
+	for _, snapshot := range record.Snapshots {
+		if snapshot.IsForClones == isForClones {
+			count++
+		}
+	}
+	return count
 }
 
 // ListSnapshots implements AdminService.
@@ -86,7 +102,7 @@ func (c *Coordinator) ListSnapshots(_ *eventloop.Task, request *epochvolv1.ListS
 	for _, selected := range volumes {
 		record, volume := selected.group.record, selected.volume
 		for _, snapshot := range record.Snapshots {
-			if sizeBytes := snapshot.SizeBytesByVolume[volume.Id]; sizeBytes != 0 {
+			if sizeBytes := snapshot.SizeBytesByVolume[volume.Id]; sizeBytes != 0 && !snapshot.IsForClones {
 				response.Snapshots = append(response.Snapshots, &epochvolv1.Snapshot{
 					Name: snapshot.Name, Volume: volume.Name, Group: record.Name, Sequence: snapshot.Sequence, SizeBytes: sizeBytes,
 					CreateTime: wire.ConvertTime(snapshot.CreateUnixNanoseconds), Uri: c.formatSnapshotURI(record, volume, snapshot),

@@ -87,6 +87,9 @@ func validateCreateRequest(request *epochvolv1.CreateVolumesRequest) error {
 			return err
 		}
 	}
+	if request.Clone != nil {
+		return validateCloneRequest(request)
+	}
 	if err := validateSize(request.SizeBytes); err != nil {
 		return err
 	}
@@ -103,6 +106,9 @@ func (c *Coordinator) CreateVolumes(task *eventloop.Task, request *epochvolv1.Cr
 	}
 	if request.RequestId == 0 {
 		request.RequestId = c.generateID()
+	}
+	if request.Clone != nil {
+		return c.createClones(task, request)
 	}
 	plan := func() (provisioningPlan, error) { return c.planCreations(request) }
 	if err := c.applyProvisioning(task, request, request.Tenant, plan); err != nil {
@@ -125,8 +131,7 @@ func (c *Coordinator) planCreations(request *epochvolv1.CreateVolumesRequest) (p
 		case entry.GetGroupId() == 0:
 			names = append(names, name)
 		case entry.RequestId != tag:
-			refusal := createError(connect.CodeAlreadyExists, "volume %q already exists", name)
-			return plan, cmp.Or(c.checkVolumeNotDeleting(name), refusal)
+			return plan, c.checkVolumeNameFree(name)
 		}
 	}
 	if len(c.groups)+len(names) > maxGroupCount {
@@ -154,6 +159,9 @@ func (c *Coordinator) planCreation(
 	var next *wire.GroupRecord
 	if g := c.findByName(quorum.TableGroupNames, request.Group); g != nil {
 		next = proto.CloneOf(g.record)
+		if next.PendingClone != nil {
+			return transaction, createError(connect.CodeUnavailable, "group %s is a clone that is not served yet", next.Name)
+		}
 		standbyRegion := c.getConfiguredStandbyRegion(next)
 		if request.Region != next.HomeRegion || request.Tenant != next.Tenant || request.StandbyRegion != "" && request.StandbyRegion != standbyRegion {
 			return transaction, createError(connect.CodeFailedPrecondition, "group %s has home region %s, standby region %s and tenant %q, and its volumes must have the same",
@@ -174,36 +182,59 @@ func (c *Coordinator) planCreation(
 		if next, err = c.placeGroup(request, p); err != nil {
 			return transaction, err
 		}
-		if key := quorum.TableGroupNames.GetKey(request.Group); request.Group != "" {
-			if transaction, err = c.createNameGuard(quorum.TableVolumeNames, "volume", request.Group, next.Id); err != nil {
+		if request.Group != "" {
+			if transaction, err = c.reserveGroupName(next, 0); err != nil {
 				return transaction, err
 			}
-			transaction = joinTransactions(transaction, createPut(key, c.names[key].revision, &wire.NameRecord{GroupId: next.Id}))
 		}
 	}
 	if len(next.Volumes)+len(names) > maxGroupVolumeCount {
 		return transaction, createError(connect.CodeResourceExhausted, "group %s would have %d volumes, and the limit is %d", next.Name, len(next.Volumes)+len(names), maxGroupVolumeCount)
 	}
 	for _, name := range names {
-		guard, err := c.createNameGuard(quorum.TableGroupNames, "group", name, next.Id)
+		volume := &wire.VolumeRecord{
+			Id: next.LastVolumeId + 1, Name: name, SizeBytes: request.SizeBytes, IsSynchronous: request.Mode == modeSync,
+			RestoreSource: request.Restore.GetSource(),
+		}
+		reservation, err := c.addVolume(request, next, volume, tag)
 		if err != nil {
 			return transaction, err
 		}
-		transaction = joinTransactions(transaction, guard)
-		key := quorum.TableVolumeNames.GetKey(name)
-		next.LastVolumeId++
-		// A client of a deleted volume must not reconnect to the new, empty one.
-		generation := max(c.names[key].record.GetLastGeneration(), c.cluster.QuorumGeneration*rebuild.GenerationsPerRebuild) + 1
-		volume := &wire.VolumeRecord{
-			Id: next.LastVolumeId, Name: name, SizeBytes: request.SizeBytes, Generation: generation, IsSynchronous: request.Mode == modeSync,
-			RestoreSource: request.Restore.GetSource(),
-		}
-		setOwnLimits(volume, request.MaxIops, request.MaxBandwidthBytes)
-		volume.ApplyDefaults(c.tenants[next.Tenant].record)
-		next.Volumes = append(next.Volumes, volume)
-		transaction = joinTransactions(transaction, createPut(key, c.names[key].revision, &wire.NameRecord{GroupId: next.Id, RequestId: tag}))
+		transaction = joinTransactions(transaction, reservation)
 	}
 	return joinTransactions(transaction, createGroupPut(next)), nil
+}
+
+func (c *Coordinator) checkVolumeNameFree(name string) error {
+	if c.names[quorum.TableVolumeNames.GetKey(name)].record.GetGroupId() == 0 {
+		return nil
+	}
+	return cmp.Or(c.checkVolumeNotDeleting(name), createError(connect.CodeAlreadyExists, "volume %q already exists", name))
+}
+
+// reserveGroupName returns the transaction that reserves the name of next for the request with tag.
+func (c *Coordinator) reserveGroupName(next *wire.GroupRecord, tag uint64) (quorum.Transaction, error) {
+	key := quorum.TableGroupNames.GetKey(next.Name)
+	guard, err := c.createNameGuard(quorum.TableVolumeNames, "volume", next.Name, next.Id)
+	return joinTransactions(guard, createPut(key, c.names[key].revision, &wire.NameRecord{GroupId: next.Id, RequestId: tag})), err
+}
+
+// addVolume gives volume its generation and limits, and adds it to next. It returns the transaction that
+// reserves its name.
+func (c *Coordinator) addVolume(
+	request *epochvolv1.CreateVolumesRequest, next *wire.GroupRecord, volume *wire.VolumeRecord, tag uint64,
+) (quorum.Transaction, error) {
+	guard, err := c.createNameGuard(quorum.TableGroupNames, "group", volume.Name, next.Id)
+	if err != nil {
+		return guard, err
+	}
+	key := quorum.TableVolumeNames.GetKey(volume.Name)
+	// A client of a deleted volume must not reconnect to the new, empty one.
+	volume.Generation = max(c.names[key].record.GetLastGeneration(), c.cluster.QuorumGeneration*rebuild.GenerationsPerRebuild) + 1
+	setOwnLimits(volume, request.MaxIops, request.MaxBandwidthBytes)
+	volume.ApplyDefaults(c.tenants[next.Tenant].record)
+	next.Volumes, next.LastVolumeId = append(next.Volumes, volume), volume.Id
+	return joinTransactions(guard, createPut(key, c.names[key].revision, &wire.NameRecord{GroupId: next.Id, RequestId: tag})), nil
 }
 
 // placeGroup returns the first record of a group, without volumes.

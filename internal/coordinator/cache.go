@@ -132,6 +132,10 @@ type group struct {
 	isMoveQueued  bool
 	retryTime     time.Duration
 	blockedReason string
+	// blockedEpoch is the last one whose recovery has ended with a blockedError.
+	blockedEpoch uint64
+	// snapshotExpiries has, by ID, when the request of a snapshot for clones no longer needs it.
+	snapshotExpiries map[uint64]time.Duration
 	// blockedNodes and areFollowersSteady are results of the last reconcileFollowers.
 	blockedNodes       []reconciler.BlockedReason
 	areFollowersSteady bool

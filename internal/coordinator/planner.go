@@ -105,7 +105,7 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 			continue
 		}
 		cause := c.findRecoveryCause(g, now)
-		if next := cmp.Or(c.planDetection(g, cause, now), c.planUncomparedCandidate(g)); next != nil {
+		if next := cmp.Or(c.planCloneAbandonment(g, cause), c.planDetection(g, cause, now), c.planUncomparedCandidate(g)); next != nil {
 			changed, transactions = append(changed, g), append(transactions, createGroupPut(next))
 			continue
 		}
@@ -230,6 +230,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, pass *planP
 	c.planVerifiedStandby(g, &edit)
 	c.planPreferredOwner(&edit, pass.hotGroups[g.record.Id])
 	planSnapshots(&edit, status, g.floor)
+	c.planClone(g, status, &edit, p)
 	c.planSynchronousDefault(g, &edit, p)
 	g.blockedReason = joinReasons(describeFlushWait(g.record, status), g.blockedReason)
 	if !edit.isChanged {

@@ -107,18 +107,24 @@ func (c *Coordinator) reserveQuota(tenant string, addedBytes uint64) (quotaReser
 	if record == nil {
 		return quotaReservation{}, nil
 	}
-	exceedsQuota := func(extraBytes uint64) bool {
-		return record.QuotaBytes != 0 && c.bytesByTenant[tenant]+extraBytes > record.QuotaBytes
-	}
-	if exceedsQuota(addedBytes) {
-		return quotaReservation{}, createError(connect.CodeResourceExhausted,
-			"tenant %s has provisioned %s, and another %s would exceed its quota of %s", tenant,
-			config.ByteSize(c.bytesByTenant[tenant]), config.ByteSize(addedBytes), config.ByteSize(record.QuotaBytes))
+	if err := c.checkQuota(tenant, addedBytes); err != nil {
+		return quotaReservation{}, err
 	}
 	// Another reservation may fail, or be in the cache already, so it causes only a retry.
-	if ledger == nil || exceedsQuota(ledger.reservedBytes+addedBytes) {
+	if ledger == nil || c.checkQuota(tenant, ledger.reservedBytes+addedBytes) != nil {
 		return quotaReservation{}, createTenantBusyError(tenant)
 	}
 	ledger.reservedBytes += addedBytes
 	return quotaReservation{ledger: ledger, sizeBytes: addedBytes}, nil
+}
+
+// checkQuota ignores the reservations of other requests.
+func (c *Coordinator) checkQuota(tenant string, addedBytes uint64) error {
+	quotaBytes := c.tenants[tenant].record.GetQuotaBytes()
+	if quotaBytes == 0 || c.bytesByTenant[tenant]+addedBytes <= quotaBytes {
+		return nil
+	}
+	return createError(connect.CodeResourceExhausted,
+		"tenant %s has provisioned %s, and another %s would exceed its quota of %s", tenant,
+		config.ByteSize(c.bytesByTenant[tenant]), config.ByteSize(addedBytes), config.ByteSize(quotaBytes))
 }

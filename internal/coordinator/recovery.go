@@ -132,7 +132,7 @@ func (c *Coordinator) finishRecoveries(recoveries []*recovery) {
 		case r.cause == causePromote || r.group.record.Epoch != r.record.Epoch:
 		default:
 			if _, isBlocked := errors.AsType[*blockedError](r.err); isBlocked {
-				r.group.retryTime = c.getTime() + retryInterval
+				r.group.retryTime, r.group.blockedEpoch = c.getTime()+retryInterval, r.record.Epoch
 			}
 			if r.group.blockedReason != r.err.Error() {
 				failed = append(failed, r)
@@ -375,6 +375,10 @@ func (c *Coordinator) commitEpochs(task *eventloop.Task, recoveries []*recovery)
 		owner := c.findStore(r.candidate.member)
 		if owner == nil {
 			r.err = errConflict
+			continue
+		}
+		if r.record.PendingClone != nil && !r.choice.isLossless { // A forced promotion could serve an empty volume.
+			r.err = &blockedError{"the clone has lost its owner before it was served"}
 			continue
 		}
 		// This follows the fetch, because the region becomes active only with a complete replica.

@@ -34,10 +34,15 @@ func (c *Coordinator) findTarget(target string) (*group, error) {
 
 // selectTargetVolumes returns the volume that target names, or every volume if it names the group of record.
 func selectTargetVolumes(record *wire.GroupRecord, target string) []*wire.VolumeRecord {
-	if volume := record.FindVolume(strings.TrimPrefix(target, epochvolv1.VolumeTargetPrefix)); volume != nil {
+	if volume := findTargetVolume(record, target); volume != nil {
 		return []*wire.VolumeRecord{volume}
 	}
 	return record.Volumes
+}
+
+// findTargetVolume returns nil if target names the group of record.
+func findTargetVolume(record *wire.GroupRecord, target string) *wire.VolumeRecord {
+	return record.FindVolume(strings.TrimPrefix(target, epochvolv1.VolumeTargetPrefix))
 }
 
 // createNameGuard returns a transaction that commits only while name in table selects no other group than groupID.

@@ -14,7 +14,7 @@ func (h *Handle) ListBases() (bases []blockio.Base) {
 	for _, snapshot := range h.group.metadata.Record.Snapshots {
 		sequence := h.group.findSnapshotPin(snapshot.Id)
 		sizeBytes := snapshot.SizeBytesByVolume[uint32(h.volume)]
-		if sizeBytes != 0 && sequence != 0 && sequence <= h.pinnedSequence {
+		if sizeBytes != 0 && sequence != 0 && !snapshot.IsForClones && sequence <= h.pinnedSequence {
 			base := blockio.Base{Name: snapshot.Name, Sequence: uint64(sequence), SizeBytes: sizeBytes}
 			bases = append(bases, base)
 		}

@@ -153,7 +153,7 @@ func (e *Engine) applyAssignment(assignment *wire.Assignment, formatVersion uint
 		e.saveDirectory(assignment.Nodes)
 	}
 	isNamed := make(map[store.GroupID]bool, len(assignment.Groups))
-	for _, record := range assignment.Groups {
+	for _, record := range sortClonesFirst(assignment.Groups) {
 		isNamed[store.GroupID(record.Id)] = true
 		e.groups[store.GroupID(record.Id)].relistGroup(record)
 		if g := e.adoptRecord(record); g != nil && g.getEpoch() > store.Epoch(record.Epoch) && g.metadata.Record.Revision <= assignment.Revision {

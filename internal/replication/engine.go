@@ -100,6 +100,8 @@ type Engine struct {
 	// sealedCatalogs holds the newest catalog of each group that a lease grant has carried.
 	sealedCatalogs map[store.GroupID]*wire.ExportCatalog
 	readLease      readLeaseState
+	// pendingClones may still get their base.
+	pendingClones []*group
 	// stateChanged is notified after records change and at each tick.
 	stateChanged eventloop.Signal
 
@@ -268,6 +270,7 @@ func (e *Engine) runTick() {
 		e.tickOwners(now)
 		e.requestForks(now)
 		e.maintainMirrors(now)
+		e.attachLateBases()
 		e.transfers.AdvanceBackfills()
 		e.advanceRelays(now)
 		e.prepareFailovers(now)

@@ -80,6 +80,7 @@ func (e *Engine) loadGroup(id store.GroupID) error {
 	g.loadGrowth()
 	g.offerStoredTail()
 	g.transfer.ResumeRepairs()
+	g.transfer.ResumeBaseFill()
 	return nil // A start mutates nothing, or it could advance the position of a restored store until that looks current.
 }
 
@@ -336,6 +337,7 @@ func (g *group) applyRole() {
 	if !keepsData && g.end > 0 {
 		g.discardData()
 	}
+	g.attachBase()
 	g.reconcileHoles()
 
 	if e.sealedOwnerEpochs[g.id] < g.getEpoch() {

@@ -103,7 +103,7 @@ func (e *Engine) startLoadMeasurement(now time.Duration) {
 	})
 }
 
-// estimateDataBytes returns the stored bytes of each of groups. Unless the store is unchanged
+// estimateDataBytes returns the stored bytes of each of groups, with an owner's base. Unless the store is unchanged
 // since their last estimate, it takes the index's lock, which may block.
 func (e *Engine) estimateDataBytes(task *eventloop.Task, groups []*group) (dataBytes []uint64, err error) {
 	dataBytes = make([]uint64, len(groups))
@@ -116,9 +116,16 @@ func (e *Engine) estimateDataBytes(task *eventloop.Task, groups []*group) (dataB
 		return dataBytes, nil
 	}
 	volumeBytes := make([]map[store.VolumeID]uint64, len(groups))
+	countsBase := make([]bool, len(groups))
+	for index, g := range groups {
+		countsBase[index] = g.owner != nil && g.transfer.MayHaveBase()
+	}
 	task.RunBlocking(func() {
 		for index := 0; index < len(groups) && err == nil; index++ {
 			dataBytes[index], volumeBytes[index], err = e.store.CountStoredBytes(groups[index].id)
+			if err == nil && countsBase[index] {
+				dataBytes[index], err = e.addBaseBytes(groups[index].id, volumeBytes[index])
+			}
 		}
 	})
 	if err != nil {

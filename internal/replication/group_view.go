@@ -68,7 +68,7 @@ func (g *group) createView() *GroupView {
 	e, record := g.engine, g.metadata.Record
 	view := &GroupView{Record: record, Catalog: g.getCatalog(), DrillRecords: map[uint64]*wire.GroupRecord{}}
 	if g.owner != nil {
-		view.CanServe = g.owner.canServe(e.getTime())
+		view.CanServe = g.owner.canServe(e.getTime()) && record.PendingClone == nil
 		view.FencedSequences = g.owner.attachments.fencedSequences
 		view.DrainingCounts = g.owner.attachments.drainingCounts
 		view.IsRecovering = !view.CanServe

@@ -113,6 +113,9 @@ func (e *Engine) readUnregisteredTail(task *eventloop.Task, l *link, request *wi
 	if isRecordRead && slices.ContainsFunc(e.tailOffers, coversRequest) {
 		maxBytes := int(min(max(request.MaxBytes, store.BlockSizeBytes), transfer.MaxSourceBytes))
 		task.RunBlocking(func() { result.DecodedRecords, err = e.store.ReadRecords(id, start, end, maxBytes) })
+		if g := e.groups[id]; g != nil {
+			result.RecordVersion = g.metadata.Record.GetVersion()
+		}
 	}
 	if err != nil {
 		result.DecodedRecords, result.Error = nil, wire.DescribeError(err)

@@ -2202,7 +2202,9 @@ type SourceReply struct {
 	StoredBytes uint64           `protobuf:"varint,40,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	Extents     []*VersionExtent `protobuf:"bytes,270,rep,name=extents,proto3" json:"extents,omitempty"`
 	// Where the scan of a request with chunk_index has started. Absent in an earlier release.
-	ChunkStart    *ScanCursor `protobuf:"bytes,370,opt,name=chunk_start,json=chunkStart,proto3" json:"chunk_start,omitempty"`
+	ChunkStart *ScanCursor `protobuf:"bytes,370,opt,name=chunk_start,json=chunkStart,proto3" json:"chunk_start,omitempty"`
+	// For a scan: the version of the source's record, or its copied_record_version if that is higher.
+	RecordVersion uint64 `protobuf:"varint,400,opt,name=record_version,json=recordVersion,proto3" json:"record_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2361,6 +2363,13 @@ func (x *SourceReply) GetChunkStart() *ScanCursor {
 		return x.ChunkStart
 	}
 	return nil
+}
+
+func (x *SourceReply) GetRecordVersion() uint64 {
+	if x != nil {
+		return x.RecordVersion
+	}
+	return 0
 }
 
 // A standby's answer to an offer.
@@ -2906,7 +2915,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vblock_count\x18\x03 \x01(\x04R\n" +
 	"blockCount\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x19\n" +
-	"\bhas_data\x18\x05 \x01(\bR\ahasData\"\xdd\x05\n" +
+	"\bhas_data\x18\x05 \x01(\bR\ahasData\"\x85\x06\n" +
 	"\vSourceReply\x12%\n" +
 	"\x0erequest_number\x18\x01 \x01(\x04R\rrequestNumber\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x127\n" +
@@ -2930,7 +2939,8 @@ const file_peer_proto_rawDesc = "" +
 	"\fstored_bytes\x18( \x01(\x04R\vstoredBytes\x127\n" +
 	"\aextents\x18\x8e\x02 \x03(\v2\x1c.epochvol.wire.VersionExtentR\aextents\x12;\n" +
 	"\vchunk_start\x18\xf2\x02 \x01(\v2\x19.epochvol.wire.ScanCursorR\n" +
-	"chunkStartJ\x04\b\x0f\x10\x10\"m\n" +
+	"chunkStart\x12&\n" +
+	"\x0erecord_version\x18\x90\x03 \x01(\x04R\rrecordVersionJ\x04\b\x0f\x10\x10\"m\n" +
 	"\vRelayReport\x124\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1c.epochvol.wire.RelayProgressR\x06groups\x12(\n" +
 	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xdb\x01\n" +

@@ -204,6 +204,7 @@ func (s *simulation) openExportAs(client exports.Client, n *node, g *groupModel,
 
 func (s *simulation) openVolume(n *node, g *groupModel, volume *wire.VolumeRecord) *connection {
 	return s.openExport(n, g, volume, volume.GetExportName(), func(c *connection) {
+		s.checkCloneServed(c)
 		first := c.epoch.record.FindVolumeByID(volume.Id)
 		switch {
 		case !c.instance.isOwner(c.epoch):

@@ -102,6 +102,7 @@ func (s *simulation) observeGroup(t *term, id uint64, event quorum.Event) {
 	s.checkFollowers(g, previous)
 	s.checkDroppedFollowers(g, previous)
 	s.checkSnapshots(g)
+	s.observeClone(g, previous)
 	s.observeSettings(g, previous)
 	s.checkAttachmentRecords(g)
 	s.checkRequestsPending(g, previous)
@@ -119,6 +120,9 @@ func (s *simulation) addGroup(record *wire.GroupRecord) *groupModel {
 	g.modes, g.lostStoreIDs = map[uint32]modeModel{}, map[uint64]bool{}
 	s.recordLostStores(g, record, nil)
 	s.groups = append(s.groups, g)
+	if record.PendingClone != nil {
+		s.addCloneEntry(g.epochs[0])
+	}
 	return g
 }
 

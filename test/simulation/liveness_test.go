@@ -167,6 +167,8 @@ func (s *simulation) checkRecordSettled(record *wire.GroupRecord) error {
 		return errors.New("has two followers in one region")
 	case record.TargetRegion != "" || record.VacatedNode != "":
 		return errors.New("has not finished its move")
+	case hasCloneWork(record):
+		return errors.New("has unfinished work for a clone")
 	case record.NeedsFence():
 		return errors.New("has an unfinished fence")
 	case record.ReturnRegion != "" || record.PreferredOwner != "" && !s.hasLongProbation(record.PreferredOwner):
@@ -302,6 +304,9 @@ func (s *simulation) checkStores() error {
 			}
 			if !slices.Equal(replica.Ranges, expected) {
 				return fmt.Errorf("node %s holds ranges %v of %s, expected %v", n.name, replica.Ranges, g.name, expected)
+			}
+			if err := n.instance.checkBaseReleased(g); err != nil {
+				return err
 			}
 			if !isNamed && (replica.Record != nil || replica.UnlistedRecord != nil || len(replica.Archives) > 0) {
 				return fmt.Errorf("node %s keeps a replica of %s, whose record does not name it", n.name, g.name)

@@ -42,6 +42,7 @@ func (i *instance) checkReplica(g *groupModel) {
 	if i.mayBeDivergent() {
 		return
 	}
+	i.countBasePaths(g)
 	err := i.compareTail(e, replica)
 	if replica.OptionalCopy.GetIsEvicted() {
 		i.simulation.countPath("optional copy evicted")

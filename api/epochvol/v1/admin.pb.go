@@ -115,6 +115,8 @@ type Volume struct {
 	// Restore.source, until the restore is complete. Until then the content is partial: only an
 	// attachment with is_restore can use the volume, and snapshots and drills omit it.
 	RestoreSource string `protobuf:"bytes,390,opt,name=restore_source,json=restoreSource,proto3" json:"restore_source,omitempty"`
+	// The volume is a clone that is not served yet, because no other region holds its data.
+	IsCloning     bool `protobuf:"varint,400,opt,name=is_cloning,json=isCloning,proto3" json:"is_cloning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -490,6 +492,13 @@ func (x *Volume) GetRestoreSource() string {
 		return x.RestoreSource
 	}
 	return ""
+}
+
+func (x *Volume) GetIsCloning() bool {
+	if x != nil {
+		return x.IsCloning
+	}
+	return false
 }
 
 // One process's use of a volume.
@@ -1020,7 +1029,9 @@ type CreateVolumesRequest struct {
 	MaxIops           *uint64 `protobuf:"varint,10,opt,name=max_iops,json=maxIops,proto3,oneof" json:"max_iops,omitempty"`
 	MaxBandwidthBytes *uint64 `protobuf:"varint,11,opt,name=max_bandwidth_bytes,json=maxBandwidthBytes,proto3,oneof" json:"max_bandwidth_bytes,omitempty"`
 	// Instead of names. A controller that does not know this field refuses the request.
-	Restore       *Restore `protobuf:"bytes,390,opt,name=restore,proto3" json:"restore,omitempty"`
+	Restore *Restore `protobuf:"bytes,390,opt,name=restore,proto3" json:"restore,omitempty"`
+	// Instead of names. Each other field that is empty or 0 then has the source's value, but for the limits.
+	Clone         *Clone `protobuf:"bytes,400,opt,name=clone,proto3" json:"clone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1146,6 +1157,78 @@ func (x *CreateVolumesRequest) GetRestore() *Restore {
 	return nil
 }
 
+func (x *CreateVolumesRequest) GetClone() *Clone {
+	if x != nil {
+		return x.Clone
+	}
+	return nil
+}
+
+// Volumes that begin with the content of others. The volumes of a clone are served once another region
+// holds that content. If a failure makes that impossible, the cluster deletes them.
+type Clone struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each clone. The clone of a group is the group NAME, with a volume NAME-VOLUME for each of the source's.
+	Names []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// A volume or a group, as in CreateSnapshotRequest.target.
+	Source string `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	// Empty: the source's present state, which has every write that was acknowledged before the request.
+	Snapshot      string `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Clone) Reset() {
+	*x = Clone{}
+	mi := &file_epochvol_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Clone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Clone) ProtoMessage() {}
+
+func (x *Clone) ProtoReflect() protoreflect.Message {
+	mi := &file_epochvol_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Clone.ProtoReflect.Descriptor instead.
+func (*Clone) Descriptor() ([]byte, []int) {
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Clone) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *Clone) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Clone) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
 // A volume that the caller fills from elsewhere. It ends with UpdateVolumeRequest.restore_completion.
 type Restore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1158,7 +1241,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[9]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1253,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[9]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1266,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Restore) GetName() string {
@@ -1201,15 +1284,17 @@ func (x *Restore) GetSource() string {
 }
 
 type CreateVolumesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Warnings      []string               `protobuf:"bytes,1,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Warnings []string               `protobuf:"bytes,1,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// For a request with clone: the volumes of its clones that exist.
+	ClonedVolumeNames []string `protobuf:"bytes,400,rep,name=cloned_volume_names,json=clonedVolumeNames,proto3" json:"cloned_volume_names,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CreateVolumesResponse) Reset() {
 	*x = CreateVolumesResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[10]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1306,7 @@ func (x *CreateVolumesResponse) String() string {
 func (*CreateVolumesResponse) ProtoMessage() {}
 
 func (x *CreateVolumesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[10]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,12 +1319,19 @@ func (x *CreateVolumesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateVolumesResponse.ProtoReflect.Descriptor instead.
 func (*CreateVolumesResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CreateVolumesResponse) GetWarnings() []string {
 	if x != nil {
 		return x.Warnings
+	}
+	return nil
+}
+
+func (x *CreateVolumesResponse) GetClonedVolumeNames() []string {
+	if x != nil {
+		return x.ClonedVolumeNames
 	}
 	return nil
 }
@@ -1256,7 +1348,7 @@ type ListVolumesRequest struct {
 
 func (x *ListVolumesRequest) Reset() {
 	*x = ListVolumesRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[11]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1360,7 @@ func (x *ListVolumesRequest) String() string {
 func (*ListVolumesRequest) ProtoMessage() {}
 
 func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[11]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1373,7 @@ func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesRequest.ProtoReflect.Descriptor instead.
 func (*ListVolumesRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListVolumesRequest) GetNames() []string {
@@ -1309,7 +1401,7 @@ type ListVolumesResponse struct {
 
 func (x *ListVolumesResponse) Reset() {
 	*x = ListVolumesResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[12]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1413,7 @@ func (x *ListVolumesResponse) String() string {
 func (*ListVolumesResponse) ProtoMessage() {}
 
 func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[12]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1426,7 @@ func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesResponse.ProtoReflect.Descriptor instead.
 func (*ListVolumesResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListVolumesResponse) GetVolumes() []*Volume {
@@ -1369,7 +1461,7 @@ type DeleteVolumesRequest struct {
 
 func (x *DeleteVolumesRequest) Reset() {
 	*x = DeleteVolumesRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[13]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1473,7 @@ func (x *DeleteVolumesRequest) String() string {
 func (*DeleteVolumesRequest) ProtoMessage() {}
 
 func (x *DeleteVolumesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[13]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1486,7 @@ func (x *DeleteVolumesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVolumesRequest.ProtoReflect.Descriptor instead.
 func (*DeleteVolumesRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeleteVolumesRequest) GetRequestId() uint64 {
@@ -1442,7 +1534,7 @@ type DeleteVolumesResponse struct {
 
 func (x *DeleteVolumesResponse) Reset() {
 	*x = DeleteVolumesResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[14]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1546,7 @@ func (x *DeleteVolumesResponse) String() string {
 func (*DeleteVolumesResponse) ProtoMessage() {}
 
 func (x *DeleteVolumesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[14]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1559,7 @@ func (x *DeleteVolumesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVolumesResponse.ProtoReflect.Descriptor instead.
 func (*DeleteVolumesResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeleteVolumesResponse) GetSkippedNames() []string {
@@ -1489,7 +1581,7 @@ type ResizeVolumeRequest struct {
 
 func (x *ResizeVolumeRequest) Reset() {
 	*x = ResizeVolumeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[15]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1593,7 @@ func (x *ResizeVolumeRequest) String() string {
 func (*ResizeVolumeRequest) ProtoMessage() {}
 
 func (x *ResizeVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[15]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1606,7 @@ func (x *ResizeVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeVolumeRequest.ProtoReflect.Descriptor instead.
 func (*ResizeVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ResizeVolumeRequest) GetName() string {
@@ -1547,7 +1639,7 @@ type ResizeVolumeResponse struct {
 
 func (x *ResizeVolumeResponse) Reset() {
 	*x = ResizeVolumeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[16]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1651,7 @@ func (x *ResizeVolumeResponse) String() string {
 func (*ResizeVolumeResponse) ProtoMessage() {}
 
 func (x *ResizeVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[16]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1664,7 @@ func (x *ResizeVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeVolumeResponse.ProtoReflect.Descriptor instead.
 func (*ResizeVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ResizeVolumeResponse) GetWarnings() []string {
@@ -1591,7 +1683,7 @@ type VerifyVolumeRequest struct {
 
 func (x *VerifyVolumeRequest) Reset() {
 	*x = VerifyVolumeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[17]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1695,7 @@ func (x *VerifyVolumeRequest) String() string {
 func (*VerifyVolumeRequest) ProtoMessage() {}
 
 func (x *VerifyVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[17]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1708,7 @@ func (x *VerifyVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyVolumeRequest.ProtoReflect.Descriptor instead.
 func (*VerifyVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *VerifyVolumeRequest) GetName() string {
@@ -1648,7 +1740,7 @@ type VerifyVolumeResponse struct {
 
 func (x *VerifyVolumeResponse) Reset() {
 	*x = VerifyVolumeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[18]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1752,7 @@ func (x *VerifyVolumeResponse) String() string {
 func (*VerifyVolumeResponse) ProtoMessage() {}
 
 func (x *VerifyVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[18]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1765,7 @@ func (x *VerifyVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyVolumeResponse.ProtoReflect.Descriptor instead.
 func (*VerifyVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VerifyVolumeResponse) GetIsIdentical() bool {
@@ -1765,7 +1857,7 @@ type CopyDifference struct {
 
 func (x *CopyDifference) Reset() {
 	*x = CopyDifference{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[19]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1869,7 @@ func (x *CopyDifference) String() string {
 func (*CopyDifference) ProtoMessage() {}
 
 func (x *CopyDifference) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[19]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1882,7 @@ func (x *CopyDifference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyDifference.ProtoReflect.Descriptor instead.
 func (*CopyDifference) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CopyDifference) GetNode() string {
@@ -1828,7 +1920,7 @@ type MoveVolumesRequest struct {
 
 func (x *MoveVolumesRequest) Reset() {
 	*x = MoveVolumesRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[20]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1932,7 @@ func (x *MoveVolumesRequest) String() string {
 func (*MoveVolumesRequest) ProtoMessage() {}
 
 func (x *MoveVolumesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[20]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1945,7 @@ func (x *MoveVolumesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveVolumesRequest.ProtoReflect.Descriptor instead.
 func (*MoveVolumesRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MoveVolumesRequest) GetRequestId() uint64 {
@@ -1908,7 +2000,7 @@ type TenantFailback struct {
 
 func (x *TenantFailback) Reset() {
 	*x = TenantFailback{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[21]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +2012,7 @@ func (x *TenantFailback) String() string {
 func (*TenantFailback) ProtoMessage() {}
 
 func (x *TenantFailback) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[21]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2025,7 @@ func (x *TenantFailback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantFailback.ProtoReflect.Descriptor instead.
 func (*TenantFailback) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TenantFailback) GetRegion() string {
@@ -1959,7 +2051,7 @@ type MoveVolumesResponse struct {
 
 func (x *MoveVolumesResponse) Reset() {
 	*x = MoveVolumesResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[22]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2063,7 @@ func (x *MoveVolumesResponse) String() string {
 func (*MoveVolumesResponse) ProtoMessage() {}
 
 func (x *MoveVolumesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[22]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2076,7 @@ func (x *MoveVolumesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveVolumesResponse.ProtoReflect.Descriptor instead.
 func (*MoveVolumesResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MoveVolumesResponse) GetNames() []string {
@@ -2015,7 +2107,7 @@ type PromoteVolumeRequest struct {
 
 func (x *PromoteVolumeRequest) Reset() {
 	*x = PromoteVolumeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[23]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2119,7 @@ func (x *PromoteVolumeRequest) String() string {
 func (*PromoteVolumeRequest) ProtoMessage() {}
 
 func (x *PromoteVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[23]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2132,7 @@ func (x *PromoteVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteVolumeRequest.ProtoReflect.Descriptor instead.
 func (*PromoteVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PromoteVolumeRequest) GetName() string {
@@ -2105,7 +2197,7 @@ type PromoteVolumeResponse struct {
 
 func (x *PromoteVolumeResponse) Reset() {
 	*x = PromoteVolumeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[24]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2209,7 @@ func (x *PromoteVolumeResponse) String() string {
 func (*PromoteVolumeResponse) ProtoMessage() {}
 
 func (x *PromoteVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[24]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2222,7 @@ func (x *PromoteVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteVolumeResponse.ProtoReflect.Descriptor instead.
 func (*PromoteVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PromoteVolumeResponse) GetFailover() *Failover {
@@ -2169,7 +2261,7 @@ type PromotionOutcome struct {
 
 func (x *PromotionOutcome) Reset() {
 	*x = PromotionOutcome{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[25]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2273,7 @@ func (x *PromotionOutcome) String() string {
 func (*PromotionOutcome) ProtoMessage() {}
 
 func (x *PromotionOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[25]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2286,7 @@ func (x *PromotionOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromotionOutcome.ProtoReflect.Descriptor instead.
 func (*PromotionOutcome) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PromotionOutcome) GetLastSurvivingSequence() uint64 {
@@ -2280,7 +2372,7 @@ type Failover struct {
 
 func (x *Failover) Reset() {
 	*x = Failover{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[26]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2384,7 @@ func (x *Failover) String() string {
 func (*Failover) ProtoMessage() {}
 
 func (x *Failover) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[26]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2397,7 @@ func (x *Failover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failover.ProtoReflect.Descriptor instead.
 func (*Failover) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Failover) GetVolume() string {
@@ -2521,7 +2613,7 @@ type ListFailoversRequest struct {
 
 func (x *ListFailoversRequest) Reset() {
 	*x = ListFailoversRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[27]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2625,7 @@ func (x *ListFailoversRequest) String() string {
 func (*ListFailoversRequest) ProtoMessage() {}
 
 func (x *ListFailoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[27]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2638,7 @@ func (x *ListFailoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFailoversRequest.ProtoReflect.Descriptor instead.
 func (*ListFailoversRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListFailoversRequest) GetName() string {
@@ -2565,7 +2657,7 @@ type ListFailoversResponse struct {
 
 func (x *ListFailoversResponse) Reset() {
 	*x = ListFailoversResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[28]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2577,7 +2669,7 @@ func (x *ListFailoversResponse) String() string {
 func (*ListFailoversResponse) ProtoMessage() {}
 
 func (x *ListFailoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[28]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2590,7 +2682,7 @@ func (x *ListFailoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFailoversResponse.ProtoReflect.Descriptor instead.
 func (*ListFailoversResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListFailoversResponse) GetFailovers() []*Failover {
@@ -2626,7 +2718,7 @@ type LostWrite struct {
 
 func (x *LostWrite) Reset() {
 	*x = LostWrite{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[29]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2730,7 @@ func (x *LostWrite) String() string {
 func (*LostWrite) ProtoMessage() {}
 
 func (x *LostWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[29]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2743,7 @@ func (x *LostWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostWrite.ProtoReflect.Descriptor instead.
 func (*LostWrite) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LostWrite) GetSequence() uint64 {
@@ -2747,7 +2839,7 @@ type ListLostWritesRequest struct {
 
 func (x *ListLostWritesRequest) Reset() {
 	*x = ListLostWritesRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[30]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +2851,7 @@ func (x *ListLostWritesRequest) String() string {
 func (*ListLostWritesRequest) ProtoMessage() {}
 
 func (x *ListLostWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[30]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +2864,7 @@ func (x *ListLostWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostWritesRequest.ProtoReflect.Descriptor instead.
 func (*ListLostWritesRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListLostWritesRequest) GetName() string {
@@ -2821,7 +2913,7 @@ type ListLostWritesResponse struct {
 
 func (x *ListLostWritesResponse) Reset() {
 	*x = ListLostWritesResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[31]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2833,7 +2925,7 @@ func (x *ListLostWritesResponse) String() string {
 func (*ListLostWritesResponse) ProtoMessage() {}
 
 func (x *ListLostWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[31]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2846,7 +2938,7 @@ func (x *ListLostWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostWritesResponse.ProtoReflect.Descriptor instead.
 func (*ListLostWritesResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListLostWritesResponse) GetLostWrites() []*LostWrite {
@@ -2882,7 +2974,7 @@ type AddLostWritesRequest struct {
 
 func (x *AddLostWritesRequest) Reset() {
 	*x = AddLostWritesRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[32]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +2986,7 @@ func (x *AddLostWritesRequest) String() string {
 func (*AddLostWritesRequest) ProtoMessage() {}
 
 func (x *AddLostWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[32]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +2999,7 @@ func (x *AddLostWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLostWritesRequest.ProtoReflect.Descriptor instead.
 func (*AddLostWritesRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AddLostWritesRequest) GetName() string {
@@ -2969,7 +3061,7 @@ type AddLostWritesResponse struct {
 
 func (x *AddLostWritesResponse) Reset() {
 	*x = AddLostWritesResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[33]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2981,7 +3073,7 @@ func (x *AddLostWritesResponse) String() string {
 func (*AddLostWritesResponse) ProtoMessage() {}
 
 func (x *AddLostWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[33]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2994,7 +3086,7 @@ func (x *AddLostWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLostWritesResponse.ProtoReflect.Descriptor instead.
 func (*AddLostWritesResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AddLostWritesResponse) GetIsStored() bool {
@@ -3024,7 +3116,7 @@ type Region struct {
 
 func (x *Region) Reset() {
 	*x = Region{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[34]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3036,7 +3128,7 @@ func (x *Region) String() string {
 func (*Region) ProtoMessage() {}
 
 func (x *Region) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[34]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3049,7 +3141,7 @@ func (x *Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Region.ProtoReflect.Descriptor instead.
 func (*Region) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Region) GetName() string {
@@ -3133,7 +3225,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[35]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3145,7 +3237,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[35]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3158,7 +3250,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Node) GetName() string {
@@ -3293,7 +3385,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[36]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3305,7 +3397,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[36]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3410,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Link) GetFromRegion() string {
@@ -3357,7 +3449,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[37]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3369,7 +3461,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[37]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3382,7 +3474,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 type GetStatusResponse struct {
@@ -3428,7 +3520,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[38]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3440,7 +3532,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[38]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3453,7 +3545,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetStatusResponse) GetActiveController() string {
@@ -3624,7 +3716,7 @@ type Controller struct {
 
 func (x *Controller) Reset() {
 	*x = Controller{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[39]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3636,7 +3728,7 @@ func (x *Controller) String() string {
 func (*Controller) ProtoMessage() {}
 
 func (x *Controller) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[39]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3649,7 +3741,7 @@ func (x *Controller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Controller.ProtoReflect.Descriptor instead.
 func (*Controller) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Controller) GetName() string {
@@ -3694,7 +3786,7 @@ type LagBreach struct {
 
 func (x *LagBreach) Reset() {
 	*x = LagBreach{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[40]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3706,7 +3798,7 @@ func (x *LagBreach) String() string {
 func (*LagBreach) ProtoMessage() {}
 
 func (x *LagBreach) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[40]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3719,7 +3811,7 @@ func (x *LagBreach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagBreach.ProtoReflect.Descriptor instead.
 func (*LagBreach) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LagBreach) GetTime() *timestamppb.Timestamp {
@@ -3757,7 +3849,7 @@ type VolumeActivity struct {
 
 func (x *VolumeActivity) Reset() {
 	*x = VolumeActivity{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[41]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3769,7 +3861,7 @@ func (x *VolumeActivity) String() string {
 func (*VolumeActivity) ProtoMessage() {}
 
 func (x *VolumeActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[41]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3782,7 +3874,7 @@ func (x *VolumeActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeActivity.ProtoReflect.Descriptor instead.
 func (*VolumeActivity) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *VolumeActivity) GetName() string {
@@ -3842,7 +3934,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[42]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3854,7 +3946,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[42]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3867,7 +3959,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Snapshot) GetName() string {
@@ -3954,7 +4046,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[43]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3966,7 +4058,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[43]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3979,7 +4071,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CreateSnapshotRequest) GetRequestId() uint64 {
@@ -4013,7 +4105,7 @@ type CreateSnapshotResponse struct {
 
 func (x *CreateSnapshotResponse) Reset() {
 	*x = CreateSnapshotResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[44]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4025,7 +4117,7 @@ func (x *CreateSnapshotResponse) String() string {
 func (*CreateSnapshotResponse) ProtoMessage() {}
 
 func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[44]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4038,7 +4130,7 @@ func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CreateSnapshotResponse) GetId() uint64 {
@@ -4058,7 +4150,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[45]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4070,7 +4162,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[45]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4083,7 +4175,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListSnapshotsRequest) GetTarget() string {
@@ -4102,7 +4194,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[46]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4114,7 +4206,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[46]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4127,7 +4219,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -4152,7 +4244,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[47]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4164,7 +4256,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[47]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4177,7 +4269,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *DeleteSnapshotRequest) GetTarget() string {
@@ -4216,7 +4308,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[48]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4228,7 +4320,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[48]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4241,7 +4333,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 type UpdateDrillRequest struct {
@@ -4262,7 +4354,7 @@ type UpdateDrillRequest struct {
 
 func (x *UpdateDrillRequest) Reset() {
 	*x = UpdateDrillRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[49]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4274,7 +4366,7 @@ func (x *UpdateDrillRequest) String() string {
 func (*UpdateDrillRequest) ProtoMessage() {}
 
 func (x *UpdateDrillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[49]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4287,7 +4379,7 @@ func (x *UpdateDrillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateDrillRequest.ProtoReflect.Descriptor instead.
 func (*UpdateDrillRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *UpdateDrillRequest) GetTarget() string {
@@ -4344,7 +4436,7 @@ type UpdateDrillResponse struct {
 
 func (x *UpdateDrillResponse) Reset() {
 	*x = UpdateDrillResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[50]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4356,7 +4448,7 @@ func (x *UpdateDrillResponse) String() string {
 func (*UpdateDrillResponse) ProtoMessage() {}
 
 func (x *UpdateDrillResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[50]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4369,7 +4461,7 @@ func (x *UpdateDrillResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateDrillResponse.ProtoReflect.Descriptor instead.
 func (*UpdateDrillResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *UpdateDrillResponse) GetUris() map[string]string {
@@ -4445,7 +4537,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[51]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4457,7 +4549,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[51]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4470,7 +4562,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AddNodeRequest) GetName() string {
@@ -4530,7 +4622,7 @@ type AddNodeResponse struct {
 
 func (x *AddNodeResponse) Reset() {
 	*x = AddNodeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[52]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4542,7 +4634,7 @@ func (x *AddNodeResponse) String() string {
 func (*AddNodeResponse) ProtoMessage() {}
 
 func (x *AddNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[52]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4555,7 +4647,7 @@ func (x *AddNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeResponse.ProtoReflect.Descriptor instead.
 func (*AddNodeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 type DrainNodeRequest struct {
@@ -4574,7 +4666,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[53]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4586,7 +4678,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[53]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4599,7 +4691,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -4645,7 +4737,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[54]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4657,7 +4749,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[54]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4670,7 +4762,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 type RemoveNodeRequest struct {
@@ -4686,7 +4778,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[55]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4698,7 +4790,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[55]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4711,7 +4803,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -4743,7 +4835,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[56]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4755,7 +4847,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[56]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4768,7 +4860,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 type RebuildQuorumRequest struct {
@@ -4783,7 +4875,7 @@ type RebuildQuorumRequest struct {
 
 func (x *RebuildQuorumRequest) Reset() {
 	*x = RebuildQuorumRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[57]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4795,7 +4887,7 @@ func (x *RebuildQuorumRequest) String() string {
 func (*RebuildQuorumRequest) ProtoMessage() {}
 
 func (x *RebuildQuorumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[57]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4808,7 +4900,7 @@ func (x *RebuildQuorumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildQuorumRequest.ProtoReflect.Descriptor instead.
 func (*RebuildQuorumRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RebuildQuorumRequest) GetRequestId() uint64 {
@@ -4836,7 +4928,7 @@ type RebuildQuorumResponse struct {
 
 func (x *RebuildQuorumResponse) Reset() {
 	*x = RebuildQuorumResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[58]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4848,7 +4940,7 @@ func (x *RebuildQuorumResponse) String() string {
 func (*RebuildQuorumResponse) ProtoMessage() {}
 
 func (x *RebuildQuorumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[58]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4861,7 +4953,7 @@ func (x *RebuildQuorumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildQuorumResponse.ProtoReflect.Descriptor instead.
 func (*RebuildQuorumResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RebuildQuorumResponse) GetVolumeCount() uint32 {
@@ -4912,7 +5004,7 @@ type UpdateVolumeRequest struct {
 
 func (x *UpdateVolumeRequest) Reset() {
 	*x = UpdateVolumeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[59]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4924,7 +5016,7 @@ func (x *UpdateVolumeRequest) String() string {
 func (*UpdateVolumeRequest) ProtoMessage() {}
 
 func (x *UpdateVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[59]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4937,7 +5029,7 @@ func (x *UpdateVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateVolumeRequest.ProtoReflect.Descriptor instead.
 func (*UpdateVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *UpdateVolumeRequest) GetRequestId() uint64 {
@@ -5052,7 +5144,7 @@ type RestoreCompletion struct {
 
 func (x *RestoreCompletion) Reset() {
 	*x = RestoreCompletion{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[60]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5064,7 +5156,7 @@ func (x *RestoreCompletion) String() string {
 func (*RestoreCompletion) ProtoMessage() {}
 
 func (x *RestoreCompletion) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[60]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5077,7 +5169,7 @@ func (x *RestoreCompletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreCompletion.ProtoReflect.Descriptor instead.
 func (*RestoreCompletion) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *RestoreCompletion) GetVolumeId() string {
@@ -5112,7 +5204,7 @@ type UpdateVolumeResponse struct {
 
 func (x *UpdateVolumeResponse) Reset() {
 	*x = UpdateVolumeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[61]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5124,7 +5216,7 @@ func (x *UpdateVolumeResponse) String() string {
 func (*UpdateVolumeResponse) ProtoMessage() {}
 
 func (x *UpdateVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[61]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5137,7 +5229,7 @@ func (x *UpdateVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateVolumeResponse.ProtoReflect.Descriptor instead.
 func (*UpdateVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *UpdateVolumeResponse) GetWarnings() []string {
@@ -5176,7 +5268,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[62]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5188,7 +5280,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[62]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5201,7 +5293,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Tenant) GetName() string {
@@ -5283,7 +5375,7 @@ type CreateTenantRequest struct {
 
 func (x *CreateTenantRequest) Reset() {
 	*x = CreateTenantRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[63]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5295,7 +5387,7 @@ func (x *CreateTenantRequest) String() string {
 func (*CreateTenantRequest) ProtoMessage() {}
 
 func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[63]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5308,7 +5400,7 @@ func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantRequest.ProtoReflect.Descriptor instead.
 func (*CreateTenantRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *CreateTenantRequest) GetRequestId() uint64 {
@@ -5355,7 +5447,7 @@ type CreateTenantResponse struct {
 
 func (x *CreateTenantResponse) Reset() {
 	*x = CreateTenantResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[64]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5367,7 +5459,7 @@ func (x *CreateTenantResponse) String() string {
 func (*CreateTenantResponse) ProtoMessage() {}
 
 func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[64]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5380,7 +5472,7 @@ func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantResponse.ProtoReflect.Descriptor instead.
 func (*CreateTenantResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{64}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *CreateTenantResponse) GetWarnings() []string {
@@ -5398,7 +5490,7 @@ type ListTenantsRequest struct {
 
 func (x *ListTenantsRequest) Reset() {
 	*x = ListTenantsRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[65]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5410,7 +5502,7 @@ func (x *ListTenantsRequest) String() string {
 func (*ListTenantsRequest) ProtoMessage() {}
 
 func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[65]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5423,7 +5515,7 @@ func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsRequest.ProtoReflect.Descriptor instead.
 func (*ListTenantsRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{65}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{66}
 }
 
 type ListTenantsResponse struct {
@@ -5435,7 +5527,7 @@ type ListTenantsResponse struct {
 
 func (x *ListTenantsResponse) Reset() {
 	*x = ListTenantsResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[66]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5447,7 +5539,7 @@ func (x *ListTenantsResponse) String() string {
 func (*ListTenantsResponse) ProtoMessage() {}
 
 func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[66]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5460,7 +5552,7 @@ func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsResponse.ProtoReflect.Descriptor instead.
 func (*ListTenantsResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{66}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ListTenantsResponse) GetTenants() []*Tenant {
@@ -5485,7 +5577,7 @@ type UpdateTenantRequest struct {
 
 func (x *UpdateTenantRequest) Reset() {
 	*x = UpdateTenantRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[67]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5497,7 +5589,7 @@ func (x *UpdateTenantRequest) String() string {
 func (*UpdateTenantRequest) ProtoMessage() {}
 
 func (x *UpdateTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[67]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5510,7 +5602,7 @@ func (x *UpdateTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateTenantRequest.ProtoReflect.Descriptor instead.
 func (*UpdateTenantRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{67}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *UpdateTenantRequest) GetRequestId() uint64 {
@@ -5557,7 +5649,7 @@ type UpdateTenantResponse struct {
 
 func (x *UpdateTenantResponse) Reset() {
 	*x = UpdateTenantResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[68]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5569,7 +5661,7 @@ func (x *UpdateTenantResponse) String() string {
 func (*UpdateTenantResponse) ProtoMessage() {}
 
 func (x *UpdateTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[68]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5582,7 +5674,7 @@ func (x *UpdateTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateTenantResponse.ProtoReflect.Descriptor instead.
 func (*UpdateTenantResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{68}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *UpdateTenantResponse) GetWarnings() []string {
@@ -5603,7 +5695,7 @@ type DeleteTenantRequest struct {
 
 func (x *DeleteTenantRequest) Reset() {
 	*x = DeleteTenantRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[69]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5615,7 +5707,7 @@ func (x *DeleteTenantRequest) String() string {
 func (*DeleteTenantRequest) ProtoMessage() {}
 
 func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[69]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5628,7 +5720,7 @@ func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenantRequest.ProtoReflect.Descriptor instead.
 func (*DeleteTenantRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{69}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *DeleteTenantRequest) GetRequestId() uint64 {
@@ -5653,7 +5745,7 @@ type DeleteTenantResponse struct {
 
 func (x *DeleteTenantResponse) Reset() {
 	*x = DeleteTenantResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[70]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5665,7 +5757,7 @@ func (x *DeleteTenantResponse) String() string {
 func (*DeleteTenantResponse) ProtoMessage() {}
 
 func (x *DeleteTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[70]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5678,14 +5770,14 @@ func (x *DeleteTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenantResponse.ProtoReflect.Descriptor instead.
 func (*DeleteTenantResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{70}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{71}
 }
 
 var File_epochvol_v1_admin_proto protoreflect.FileDescriptor
 
 const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x18epochvol/v1/events.proto\x1a\x17epochvol/v1/stats.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe1\x0f\n" +
+	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x18epochvol/v1/events.proto\x1a\x17epochvol/v1/stats.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x81\x10\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uri\x18\x02 \x01(\tR\x03uri\x12\x16\n" +
@@ -5746,7 +5838,9 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x11is_update_pending\x18F \x01(\bR\x0fisUpdatePending\x12.\n" +
 	"\x13corrupt_block_count\x18Z \x01(\x04R\x11corruptBlockCount\x12:\n" +
 	"\x19snapshot_and_resize_count\x18\x85\x02 \x01(\x04R\x16snapshotAndResizeCount\x12&\n" +
-	"\x0erestore_source\x18\x86\x03 \x01(\tR\rrestoreSourceB\x0e\n" +
+	"\x0erestore_source\x18\x86\x03 \x01(\tR\rrestoreSource\x12\x1e\n" +
+	"\n" +
+	"is_cloning\x18\x90\x03 \x01(\bR\tisCloningB\x0e\n" +
 	"\f_lag_secondsB\x1d\n" +
 	"\x1b_estimated_recovery_secondsB\r\n" +
 	"\v_used_bytesB\x15\n" +
@@ -5796,7 +5890,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x11transferred_bytes\x18\x01 \x01(\x04R\x10transferredBytes\x122\n" +
 	"\x15estimated_total_bytes\x18\x02 \x01(\x04R\x13estimatedTotalBytes\x12C\n" +
 	"\x1bestimated_remaining_seconds\x18\x03 \x01(\x01H\x00R\x19estimatedRemainingSeconds\x88\x01\x01B\x1e\n" +
-	"\x1c_estimated_remaining_seconds\"\xdf\x03\n" +
+	"\x1c_estimated_remaining_seconds\"\x8a\x04\n" +
 	"\x14CreateVolumesRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
@@ -5813,14 +5907,20 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\bmax_iops\x18\n" +
 	" \x01(\x04H\x00R\amaxIops\x88\x01\x01\x123\n" +
 	"\x13max_bandwidth_bytes\x18\v \x01(\x04H\x01R\x11maxBandwidthBytes\x88\x01\x01\x12/\n" +
-	"\arestore\x18\x86\x03 \x01(\v2\x14.epochvol.v1.RestoreR\arestoreB\v\n" +
+	"\arestore\x18\x86\x03 \x01(\v2\x14.epochvol.v1.RestoreR\arestore\x12)\n" +
+	"\x05clone\x18\x90\x03 \x01(\v2\x12.epochvol.v1.CloneR\x05cloneB\v\n" +
 	"\t_max_iopsB\x16\n" +
-	"\x14_max_bandwidth_bytes\"5\n" +
+	"\x14_max_bandwidth_bytes\"Q\n" +
+	"\x05Clone\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\tR\x06source\x12\x1a\n" +
+	"\bsnapshot\x18\x03 \x01(\tR\bsnapshot\"5\n" +
 	"\aRestore\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06source\x18\x02 \x01(\tR\x06source\"3\n" +
+	"\x06source\x18\x02 \x01(\tR\x06source\"d\n" +
 	"\x15CreateVolumesResponse\x12\x1a\n" +
-	"\bwarnings\x18\x01 \x03(\tR\bwarnings\"Z\n" +
+	"\bwarnings\x18\x01 \x03(\tR\bwarnings\x12/\n" +
+	"\x13cloned_volume_names\x18\x90\x03 \x03(\tR\x11clonedVolumeNames\"Z\n" +
 	"\x12ListVolumesRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12.\n" +
 	"\x13omits_unknown_names\x18\x02 \x01(\bR\x11omitsUnknownNames\"q\n" +
@@ -6267,7 +6367,7 @@ func file_epochvol_v1_admin_proto_rawDescGZIP() []byte {
 	return file_epochvol_v1_admin_proto_rawDescData
 }
 
-var file_epochvol_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
+var file_epochvol_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
 var file_epochvol_v1_admin_proto_goTypes = []any{
 	(*Volume)(nil),                    // 0: epochvol.v1.Volume
 	(*Attachment)(nil),                // 1: epochvol.v1.Attachment
@@ -6278,79 +6378,80 @@ var file_epochvol_v1_admin_proto_goTypes = []any{
 	(*Fork)(nil),                      // 6: epochvol.v1.Fork
 	(*Backfill)(nil),                  // 7: epochvol.v1.Backfill
 	(*CreateVolumesRequest)(nil),      // 8: epochvol.v1.CreateVolumesRequest
-	(*Restore)(nil),                   // 9: epochvol.v1.Restore
-	(*CreateVolumesResponse)(nil),     // 10: epochvol.v1.CreateVolumesResponse
-	(*ListVolumesRequest)(nil),        // 11: epochvol.v1.ListVolumesRequest
-	(*ListVolumesResponse)(nil),       // 12: epochvol.v1.ListVolumesResponse
-	(*DeleteVolumesRequest)(nil),      // 13: epochvol.v1.DeleteVolumesRequest
-	(*DeleteVolumesResponse)(nil),     // 14: epochvol.v1.DeleteVolumesResponse
-	(*ResizeVolumeRequest)(nil),       // 15: epochvol.v1.ResizeVolumeRequest
-	(*ResizeVolumeResponse)(nil),      // 16: epochvol.v1.ResizeVolumeResponse
-	(*VerifyVolumeRequest)(nil),       // 17: epochvol.v1.VerifyVolumeRequest
-	(*VerifyVolumeResponse)(nil),      // 18: epochvol.v1.VerifyVolumeResponse
-	(*CopyDifference)(nil),            // 19: epochvol.v1.CopyDifference
-	(*MoveVolumesRequest)(nil),        // 20: epochvol.v1.MoveVolumesRequest
-	(*TenantFailback)(nil),            // 21: epochvol.v1.TenantFailback
-	(*MoveVolumesResponse)(nil),       // 22: epochvol.v1.MoveVolumesResponse
-	(*PromoteVolumeRequest)(nil),      // 23: epochvol.v1.PromoteVolumeRequest
-	(*PromoteVolumeResponse)(nil),     // 24: epochvol.v1.PromoteVolumeResponse
-	(*PromotionOutcome)(nil),          // 25: epochvol.v1.PromotionOutcome
-	(*Failover)(nil),                  // 26: epochvol.v1.Failover
-	(*ListFailoversRequest)(nil),      // 27: epochvol.v1.ListFailoversRequest
-	(*ListFailoversResponse)(nil),     // 28: epochvol.v1.ListFailoversResponse
-	(*LostWrite)(nil),                 // 29: epochvol.v1.LostWrite
-	(*ListLostWritesRequest)(nil),     // 30: epochvol.v1.ListLostWritesRequest
-	(*ListLostWritesResponse)(nil),    // 31: epochvol.v1.ListLostWritesResponse
-	(*AddLostWritesRequest)(nil),      // 32: epochvol.v1.AddLostWritesRequest
-	(*AddLostWritesResponse)(nil),     // 33: epochvol.v1.AddLostWritesResponse
-	(*Region)(nil),                    // 34: epochvol.v1.Region
-	(*Node)(nil),                      // 35: epochvol.v1.Node
-	(*Link)(nil),                      // 36: epochvol.v1.Link
-	(*GetStatusRequest)(nil),          // 37: epochvol.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 38: epochvol.v1.GetStatusResponse
-	(*Controller)(nil),                // 39: epochvol.v1.Controller
-	(*LagBreach)(nil),                 // 40: epochvol.v1.LagBreach
-	(*VolumeActivity)(nil),            // 41: epochvol.v1.VolumeActivity
-	(*Snapshot)(nil),                  // 42: epochvol.v1.Snapshot
-	(*CreateSnapshotRequest)(nil),     // 43: epochvol.v1.CreateSnapshotRequest
-	(*CreateSnapshotResponse)(nil),    // 44: epochvol.v1.CreateSnapshotResponse
-	(*ListSnapshotsRequest)(nil),      // 45: epochvol.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),     // 46: epochvol.v1.ListSnapshotsResponse
-	(*DeleteSnapshotRequest)(nil),     // 47: epochvol.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),    // 48: epochvol.v1.DeleteSnapshotResponse
-	(*UpdateDrillRequest)(nil),        // 49: epochvol.v1.UpdateDrillRequest
-	(*UpdateDrillResponse)(nil),       // 50: epochvol.v1.UpdateDrillResponse
-	(*AddNodeRequest)(nil),            // 51: epochvol.v1.AddNodeRequest
-	(*AddNodeResponse)(nil),           // 52: epochvol.v1.AddNodeResponse
-	(*DrainNodeRequest)(nil),          // 53: epochvol.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),         // 54: epochvol.v1.DrainNodeResponse
-	(*RemoveNodeRequest)(nil),         // 55: epochvol.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),        // 56: epochvol.v1.RemoveNodeResponse
-	(*RebuildQuorumRequest)(nil),      // 57: epochvol.v1.RebuildQuorumRequest
-	(*RebuildQuorumResponse)(nil),     // 58: epochvol.v1.RebuildQuorumResponse
-	(*UpdateVolumeRequest)(nil),       // 59: epochvol.v1.UpdateVolumeRequest
-	(*RestoreCompletion)(nil),         // 60: epochvol.v1.RestoreCompletion
-	(*UpdateVolumeResponse)(nil),      // 61: epochvol.v1.UpdateVolumeResponse
-	(*Tenant)(nil),                    // 62: epochvol.v1.Tenant
-	(*CreateTenantRequest)(nil),       // 63: epochvol.v1.CreateTenantRequest
-	(*CreateTenantResponse)(nil),      // 64: epochvol.v1.CreateTenantResponse
-	(*ListTenantsRequest)(nil),        // 65: epochvol.v1.ListTenantsRequest
-	(*ListTenantsResponse)(nil),       // 66: epochvol.v1.ListTenantsResponse
-	(*UpdateTenantRequest)(nil),       // 67: epochvol.v1.UpdateTenantRequest
-	(*UpdateTenantResponse)(nil),      // 68: epochvol.v1.UpdateTenantResponse
-	(*DeleteTenantRequest)(nil),       // 69: epochvol.v1.DeleteTenantRequest
-	(*DeleteTenantResponse)(nil),      // 70: epochvol.v1.DeleteTenantResponse
-	nil,                               // 71: epochvol.v1.DeleteVolumesRequest.IdsEntry
-	nil,                               // 72: epochvol.v1.GetStatusResponse.ProtectionCountsEntry
-	nil,                               // 73: epochvol.v1.GetStatusResponse.FullCopyCountsEntry
-	nil,                               // 74: epochvol.v1.UpdateDrillResponse.UrisEntry
-	(*timestamppb.Timestamp)(nil),     // 75: google.protobuf.Timestamp
-	(*GetVolumeCountersRequest)(nil),  // 76: epochvol.v1.GetVolumeCountersRequest
-	(*ListEventsRequest)(nil),         // 77: epochvol.v1.ListEventsRequest
-	(*ListIncidentsRequest)(nil),      // 78: epochvol.v1.ListIncidentsRequest
-	(*VolumeCounters)(nil),            // 79: epochvol.v1.VolumeCounters
-	(*ListEventsResponse)(nil),        // 80: epochvol.v1.ListEventsResponse
-	(*ListIncidentsResponse)(nil),     // 81: epochvol.v1.ListIncidentsResponse
+	(*Clone)(nil),                     // 9: epochvol.v1.Clone
+	(*Restore)(nil),                   // 10: epochvol.v1.Restore
+	(*CreateVolumesResponse)(nil),     // 11: epochvol.v1.CreateVolumesResponse
+	(*ListVolumesRequest)(nil),        // 12: epochvol.v1.ListVolumesRequest
+	(*ListVolumesResponse)(nil),       // 13: epochvol.v1.ListVolumesResponse
+	(*DeleteVolumesRequest)(nil),      // 14: epochvol.v1.DeleteVolumesRequest
+	(*DeleteVolumesResponse)(nil),     // 15: epochvol.v1.DeleteVolumesResponse
+	(*ResizeVolumeRequest)(nil),       // 16: epochvol.v1.ResizeVolumeRequest
+	(*ResizeVolumeResponse)(nil),      // 17: epochvol.v1.ResizeVolumeResponse
+	(*VerifyVolumeRequest)(nil),       // 18: epochvol.v1.VerifyVolumeRequest
+	(*VerifyVolumeResponse)(nil),      // 19: epochvol.v1.VerifyVolumeResponse
+	(*CopyDifference)(nil),            // 20: epochvol.v1.CopyDifference
+	(*MoveVolumesRequest)(nil),        // 21: epochvol.v1.MoveVolumesRequest
+	(*TenantFailback)(nil),            // 22: epochvol.v1.TenantFailback
+	(*MoveVolumesResponse)(nil),       // 23: epochvol.v1.MoveVolumesResponse
+	(*PromoteVolumeRequest)(nil),      // 24: epochvol.v1.PromoteVolumeRequest
+	(*PromoteVolumeResponse)(nil),     // 25: epochvol.v1.PromoteVolumeResponse
+	(*PromotionOutcome)(nil),          // 26: epochvol.v1.PromotionOutcome
+	(*Failover)(nil),                  // 27: epochvol.v1.Failover
+	(*ListFailoversRequest)(nil),      // 28: epochvol.v1.ListFailoversRequest
+	(*ListFailoversResponse)(nil),     // 29: epochvol.v1.ListFailoversResponse
+	(*LostWrite)(nil),                 // 30: epochvol.v1.LostWrite
+	(*ListLostWritesRequest)(nil),     // 31: epochvol.v1.ListLostWritesRequest
+	(*ListLostWritesResponse)(nil),    // 32: epochvol.v1.ListLostWritesResponse
+	(*AddLostWritesRequest)(nil),      // 33: epochvol.v1.AddLostWritesRequest
+	(*AddLostWritesResponse)(nil),     // 34: epochvol.v1.AddLostWritesResponse
+	(*Region)(nil),                    // 35: epochvol.v1.Region
+	(*Node)(nil),                      // 36: epochvol.v1.Node
+	(*Link)(nil),                      // 37: epochvol.v1.Link
+	(*GetStatusRequest)(nil),          // 38: epochvol.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 39: epochvol.v1.GetStatusResponse
+	(*Controller)(nil),                // 40: epochvol.v1.Controller
+	(*LagBreach)(nil),                 // 41: epochvol.v1.LagBreach
+	(*VolumeActivity)(nil),            // 42: epochvol.v1.VolumeActivity
+	(*Snapshot)(nil),                  // 43: epochvol.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),     // 44: epochvol.v1.CreateSnapshotRequest
+	(*CreateSnapshotResponse)(nil),    // 45: epochvol.v1.CreateSnapshotResponse
+	(*ListSnapshotsRequest)(nil),      // 46: epochvol.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),     // 47: epochvol.v1.ListSnapshotsResponse
+	(*DeleteSnapshotRequest)(nil),     // 48: epochvol.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),    // 49: epochvol.v1.DeleteSnapshotResponse
+	(*UpdateDrillRequest)(nil),        // 50: epochvol.v1.UpdateDrillRequest
+	(*UpdateDrillResponse)(nil),       // 51: epochvol.v1.UpdateDrillResponse
+	(*AddNodeRequest)(nil),            // 52: epochvol.v1.AddNodeRequest
+	(*AddNodeResponse)(nil),           // 53: epochvol.v1.AddNodeResponse
+	(*DrainNodeRequest)(nil),          // 54: epochvol.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),         // 55: epochvol.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),         // 56: epochvol.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),        // 57: epochvol.v1.RemoveNodeResponse
+	(*RebuildQuorumRequest)(nil),      // 58: epochvol.v1.RebuildQuorumRequest
+	(*RebuildQuorumResponse)(nil),     // 59: epochvol.v1.RebuildQuorumResponse
+	(*UpdateVolumeRequest)(nil),       // 60: epochvol.v1.UpdateVolumeRequest
+	(*RestoreCompletion)(nil),         // 61: epochvol.v1.RestoreCompletion
+	(*UpdateVolumeResponse)(nil),      // 62: epochvol.v1.UpdateVolumeResponse
+	(*Tenant)(nil),                    // 63: epochvol.v1.Tenant
+	(*CreateTenantRequest)(nil),       // 64: epochvol.v1.CreateTenantRequest
+	(*CreateTenantResponse)(nil),      // 65: epochvol.v1.CreateTenantResponse
+	(*ListTenantsRequest)(nil),        // 66: epochvol.v1.ListTenantsRequest
+	(*ListTenantsResponse)(nil),       // 67: epochvol.v1.ListTenantsResponse
+	(*UpdateTenantRequest)(nil),       // 68: epochvol.v1.UpdateTenantRequest
+	(*UpdateTenantResponse)(nil),      // 69: epochvol.v1.UpdateTenantResponse
+	(*DeleteTenantRequest)(nil),       // 70: epochvol.v1.DeleteTenantRequest
+	(*DeleteTenantResponse)(nil),      // 71: epochvol.v1.DeleteTenantResponse
+	nil,                               // 72: epochvol.v1.DeleteVolumesRequest.IdsEntry
+	nil,                               // 73: epochvol.v1.GetStatusResponse.ProtectionCountsEntry
+	nil,                               // 74: epochvol.v1.GetStatusResponse.FullCopyCountsEntry
+	nil,                               // 75: epochvol.v1.UpdateDrillResponse.UrisEntry
+	(*timestamppb.Timestamp)(nil),     // 76: google.protobuf.Timestamp
+	(*GetVolumeCountersRequest)(nil),  // 77: epochvol.v1.GetVolumeCountersRequest
+	(*ListEventsRequest)(nil),         // 78: epochvol.v1.ListEventsRequest
+	(*ListIncidentsRequest)(nil),      // 79: epochvol.v1.ListIncidentsRequest
+	(*VolumeCounters)(nil),            // 80: epochvol.v1.VolumeCounters
+	(*ListEventsResponse)(nil),        // 81: epochvol.v1.ListEventsResponse
+	(*ListIncidentsResponse)(nil),     // 82: epochvol.v1.ListIncidentsResponse
 }
 var file_epochvol_v1_admin_proto_depIdxs = []int32{
 	7,  // 0: epochvol.v1.Volume.backfill:type_name -> epochvol.v1.Backfill
@@ -6358,109 +6459,110 @@ var file_epochvol_v1_admin_proto_depIdxs = []int32{
 	7,  // 2: epochvol.v1.Volume.witness_backfill:type_name -> epochvol.v1.Backfill
 	7,  // 3: epochvol.v1.Volume.mirror_backfill:type_name -> epochvol.v1.Backfill
 	1,  // 4: epochvol.v1.Volume.attachments:type_name -> epochvol.v1.Attachment
-	75, // 5: epochvol.v1.Attachment.attach_time:type_name -> google.protobuf.Timestamp
+	76, // 5: epochvol.v1.Attachment.attach_time:type_name -> google.protobuf.Timestamp
 	1,  // 6: epochvol.v1.AttachmentChange.added:type_name -> epochvol.v1.Attachment
 	2,  // 7: epochvol.v1.UpdateAttachmentsRequest.changes:type_name -> epochvol.v1.AttachmentChange
 	3,  // 8: epochvol.v1.UpdateAttachmentsResponse.results:type_name -> epochvol.v1.AttachmentResult
-	9,  // 9: epochvol.v1.CreateVolumesRequest.restore:type_name -> epochvol.v1.Restore
-	0,  // 10: epochvol.v1.ListVolumesResponse.volumes:type_name -> epochvol.v1.Volume
-	71, // 11: epochvol.v1.DeleteVolumesRequest.ids:type_name -> epochvol.v1.DeleteVolumesRequest.IdsEntry
-	19, // 12: epochvol.v1.VerifyVolumeResponse.differences:type_name -> epochvol.v1.CopyDifference
-	21, // 13: epochvol.v1.MoveVolumesRequest.tenant_failback:type_name -> epochvol.v1.TenantFailback
-	25, // 14: epochvol.v1.PromoteVolumeRequest.accepted_outcome:type_name -> epochvol.v1.PromotionOutcome
-	26, // 15: epochvol.v1.PromoteVolumeResponse.failover:type_name -> epochvol.v1.Failover
-	25, // 16: epochvol.v1.PromoteVolumeResponse.outcome:type_name -> epochvol.v1.PromotionOutcome
-	75, // 17: epochvol.v1.Failover.last_surviving_write_time:type_name -> google.protobuf.Timestamp
-	75, // 18: epochvol.v1.Failover.last_contact_time:type_name -> google.protobuf.Timestamp
-	75, // 19: epochvol.v1.Failover.detected_time:type_name -> google.protobuf.Timestamp
-	75, // 20: epochvol.v1.Failover.sealed_time:type_name -> google.protobuf.Timestamp
-	75, // 21: epochvol.v1.Failover.fetched_time:type_name -> google.protobuf.Timestamp
-	75, // 22: epochvol.v1.Failover.survived_before_time:type_name -> google.protobuf.Timestamp
-	75, // 23: epochvol.v1.Failover.acknowledged_until_time:type_name -> google.protobuf.Timestamp
-	26, // 24: epochvol.v1.ListFailoversResponse.failovers:type_name -> epochvol.v1.Failover
-	75, // 25: epochvol.v1.LostWrite.time:type_name -> google.protobuf.Timestamp
-	75, // 26: epochvol.v1.LostWrite.old_owner_time:type_name -> google.protobuf.Timestamp
-	29, // 27: epochvol.v1.ListLostWritesResponse.lost_writes:type_name -> epochvol.v1.LostWrite
-	29, // 28: epochvol.v1.AddLostWritesRequest.lost_writes:type_name -> epochvol.v1.LostWrite
-	34, // 29: epochvol.v1.GetStatusResponse.regions:type_name -> epochvol.v1.Region
-	35, // 30: epochvol.v1.GetStatusResponse.nodes:type_name -> epochvol.v1.Node
-	36, // 31: epochvol.v1.GetStatusResponse.links:type_name -> epochvol.v1.Link
-	72, // 32: epochvol.v1.GetStatusResponse.protection_counts:type_name -> epochvol.v1.GetStatusResponse.ProtectionCountsEntry
-	73, // 33: epochvol.v1.GetStatusResponse.full_copy_counts:type_name -> epochvol.v1.GetStatusResponse.FullCopyCountsEntry
-	7,  // 34: epochvol.v1.GetStatusResponse.backfill:type_name -> epochvol.v1.Backfill
-	41, // 35: epochvol.v1.GetStatusResponse.busiest_volumes:type_name -> epochvol.v1.VolumeActivity
-	41, // 36: epochvol.v1.GetStatusResponse.slowest_volumes:type_name -> epochvol.v1.VolumeActivity
-	39, // 37: epochvol.v1.GetStatusResponse.controllers:type_name -> epochvol.v1.Controller
-	40, // 38: epochvol.v1.GetStatusResponse.lag_breaches:type_name -> epochvol.v1.LagBreach
-	75, // 39: epochvol.v1.LagBreach.time:type_name -> google.protobuf.Timestamp
-	75, // 40: epochvol.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
-	42, // 41: epochvol.v1.ListSnapshotsResponse.snapshots:type_name -> epochvol.v1.Snapshot
-	74, // 42: epochvol.v1.UpdateDrillResponse.uris:type_name -> epochvol.v1.UpdateDrillResponse.UrisEntry
-	75, // 43: epochvol.v1.UpdateDrillResponse.last_surviving_write_time:type_name -> google.protobuf.Timestamp
-	60, // 44: epochvol.v1.UpdateVolumeRequest.restore_completion:type_name -> epochvol.v1.RestoreCompletion
-	0,  // 45: epochvol.v1.UpdateVolumeResponse.volumes:type_name -> epochvol.v1.Volume
-	62, // 46: epochvol.v1.ListTenantsResponse.tenants:type_name -> epochvol.v1.Tenant
-	8,  // 47: epochvol.v1.AdminService.CreateVolumes:input_type -> epochvol.v1.CreateVolumesRequest
-	11, // 48: epochvol.v1.AdminService.ListVolumes:input_type -> epochvol.v1.ListVolumesRequest
-	13, // 49: epochvol.v1.AdminService.DeleteVolumes:input_type -> epochvol.v1.DeleteVolumesRequest
-	15, // 50: epochvol.v1.AdminService.ResizeVolume:input_type -> epochvol.v1.ResizeVolumeRequest
-	59, // 51: epochvol.v1.AdminService.UpdateVolume:input_type -> epochvol.v1.UpdateVolumeRequest
-	4,  // 52: epochvol.v1.AdminService.UpdateAttachments:input_type -> epochvol.v1.UpdateAttachmentsRequest
-	17, // 53: epochvol.v1.AdminService.VerifyVolume:input_type -> epochvol.v1.VerifyVolumeRequest
-	76, // 54: epochvol.v1.AdminService.GetVolumeCounters:input_type -> epochvol.v1.GetVolumeCountersRequest
-	20, // 55: epochvol.v1.AdminService.MoveVolumes:input_type -> epochvol.v1.MoveVolumesRequest
-	23, // 56: epochvol.v1.AdminService.PromoteVolume:input_type -> epochvol.v1.PromoteVolumeRequest
-	27, // 57: epochvol.v1.AdminService.ListFailovers:input_type -> epochvol.v1.ListFailoversRequest
-	30, // 58: epochvol.v1.AdminService.ListLostWrites:input_type -> epochvol.v1.ListLostWritesRequest
-	32, // 59: epochvol.v1.AdminService.AddLostWrites:input_type -> epochvol.v1.AddLostWritesRequest
-	37, // 60: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
-	77, // 61: epochvol.v1.AdminService.ListEvents:input_type -> epochvol.v1.ListEventsRequest
-	78, // 62: epochvol.v1.AdminService.ListIncidents:input_type -> epochvol.v1.ListIncidentsRequest
-	43, // 63: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
-	45, // 64: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
-	47, // 65: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
-	49, // 66: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
-	63, // 67: epochvol.v1.AdminService.CreateTenant:input_type -> epochvol.v1.CreateTenantRequest
-	65, // 68: epochvol.v1.AdminService.ListTenants:input_type -> epochvol.v1.ListTenantsRequest
-	67, // 69: epochvol.v1.AdminService.UpdateTenant:input_type -> epochvol.v1.UpdateTenantRequest
-	69, // 70: epochvol.v1.AdminService.DeleteTenant:input_type -> epochvol.v1.DeleteTenantRequest
-	51, // 71: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
-	53, // 72: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
-	55, // 73: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
-	57, // 74: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
-	10, // 75: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
-	12, // 76: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
-	14, // 77: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
-	16, // 78: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
-	61, // 79: epochvol.v1.AdminService.UpdateVolume:output_type -> epochvol.v1.UpdateVolumeResponse
-	5,  // 80: epochvol.v1.AdminService.UpdateAttachments:output_type -> epochvol.v1.UpdateAttachmentsResponse
-	18, // 81: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
-	79, // 82: epochvol.v1.AdminService.GetVolumeCounters:output_type -> epochvol.v1.VolumeCounters
-	22, // 83: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
-	24, // 84: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
-	28, // 85: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
-	31, // 86: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
-	33, // 87: epochvol.v1.AdminService.AddLostWrites:output_type -> epochvol.v1.AddLostWritesResponse
-	38, // 88: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
-	80, // 89: epochvol.v1.AdminService.ListEvents:output_type -> epochvol.v1.ListEventsResponse
-	81, // 90: epochvol.v1.AdminService.ListIncidents:output_type -> epochvol.v1.ListIncidentsResponse
-	44, // 91: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
-	46, // 92: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
-	48, // 93: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
-	50, // 94: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
-	64, // 95: epochvol.v1.AdminService.CreateTenant:output_type -> epochvol.v1.CreateTenantResponse
-	66, // 96: epochvol.v1.AdminService.ListTenants:output_type -> epochvol.v1.ListTenantsResponse
-	68, // 97: epochvol.v1.AdminService.UpdateTenant:output_type -> epochvol.v1.UpdateTenantResponse
-	70, // 98: epochvol.v1.AdminService.DeleteTenant:output_type -> epochvol.v1.DeleteTenantResponse
-	52, // 99: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
-	54, // 100: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
-	56, // 101: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
-	58, // 102: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
-	75, // [75:103] is the sub-list for method output_type
-	47, // [47:75] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	10, // 9: epochvol.v1.CreateVolumesRequest.restore:type_name -> epochvol.v1.Restore
+	9,  // 10: epochvol.v1.CreateVolumesRequest.clone:type_name -> epochvol.v1.Clone
+	0,  // 11: epochvol.v1.ListVolumesResponse.volumes:type_name -> epochvol.v1.Volume
+	72, // 12: epochvol.v1.DeleteVolumesRequest.ids:type_name -> epochvol.v1.DeleteVolumesRequest.IdsEntry
+	20, // 13: epochvol.v1.VerifyVolumeResponse.differences:type_name -> epochvol.v1.CopyDifference
+	22, // 14: epochvol.v1.MoveVolumesRequest.tenant_failback:type_name -> epochvol.v1.TenantFailback
+	26, // 15: epochvol.v1.PromoteVolumeRequest.accepted_outcome:type_name -> epochvol.v1.PromotionOutcome
+	27, // 16: epochvol.v1.PromoteVolumeResponse.failover:type_name -> epochvol.v1.Failover
+	26, // 17: epochvol.v1.PromoteVolumeResponse.outcome:type_name -> epochvol.v1.PromotionOutcome
+	76, // 18: epochvol.v1.Failover.last_surviving_write_time:type_name -> google.protobuf.Timestamp
+	76, // 19: epochvol.v1.Failover.last_contact_time:type_name -> google.protobuf.Timestamp
+	76, // 20: epochvol.v1.Failover.detected_time:type_name -> google.protobuf.Timestamp
+	76, // 21: epochvol.v1.Failover.sealed_time:type_name -> google.protobuf.Timestamp
+	76, // 22: epochvol.v1.Failover.fetched_time:type_name -> google.protobuf.Timestamp
+	76, // 23: epochvol.v1.Failover.survived_before_time:type_name -> google.protobuf.Timestamp
+	76, // 24: epochvol.v1.Failover.acknowledged_until_time:type_name -> google.protobuf.Timestamp
+	27, // 25: epochvol.v1.ListFailoversResponse.failovers:type_name -> epochvol.v1.Failover
+	76, // 26: epochvol.v1.LostWrite.time:type_name -> google.protobuf.Timestamp
+	76, // 27: epochvol.v1.LostWrite.old_owner_time:type_name -> google.protobuf.Timestamp
+	30, // 28: epochvol.v1.ListLostWritesResponse.lost_writes:type_name -> epochvol.v1.LostWrite
+	30, // 29: epochvol.v1.AddLostWritesRequest.lost_writes:type_name -> epochvol.v1.LostWrite
+	35, // 30: epochvol.v1.GetStatusResponse.regions:type_name -> epochvol.v1.Region
+	36, // 31: epochvol.v1.GetStatusResponse.nodes:type_name -> epochvol.v1.Node
+	37, // 32: epochvol.v1.GetStatusResponse.links:type_name -> epochvol.v1.Link
+	73, // 33: epochvol.v1.GetStatusResponse.protection_counts:type_name -> epochvol.v1.GetStatusResponse.ProtectionCountsEntry
+	74, // 34: epochvol.v1.GetStatusResponse.full_copy_counts:type_name -> epochvol.v1.GetStatusResponse.FullCopyCountsEntry
+	7,  // 35: epochvol.v1.GetStatusResponse.backfill:type_name -> epochvol.v1.Backfill
+	42, // 36: epochvol.v1.GetStatusResponse.busiest_volumes:type_name -> epochvol.v1.VolumeActivity
+	42, // 37: epochvol.v1.GetStatusResponse.slowest_volumes:type_name -> epochvol.v1.VolumeActivity
+	40, // 38: epochvol.v1.GetStatusResponse.controllers:type_name -> epochvol.v1.Controller
+	41, // 39: epochvol.v1.GetStatusResponse.lag_breaches:type_name -> epochvol.v1.LagBreach
+	76, // 40: epochvol.v1.LagBreach.time:type_name -> google.protobuf.Timestamp
+	76, // 41: epochvol.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
+	43, // 42: epochvol.v1.ListSnapshotsResponse.snapshots:type_name -> epochvol.v1.Snapshot
+	75, // 43: epochvol.v1.UpdateDrillResponse.uris:type_name -> epochvol.v1.UpdateDrillResponse.UrisEntry
+	76, // 44: epochvol.v1.UpdateDrillResponse.last_surviving_write_time:type_name -> google.protobuf.Timestamp
+	61, // 45: epochvol.v1.UpdateVolumeRequest.restore_completion:type_name -> epochvol.v1.RestoreCompletion
+	0,  // 46: epochvol.v1.UpdateVolumeResponse.volumes:type_name -> epochvol.v1.Volume
+	63, // 47: epochvol.v1.ListTenantsResponse.tenants:type_name -> epochvol.v1.Tenant
+	8,  // 48: epochvol.v1.AdminService.CreateVolumes:input_type -> epochvol.v1.CreateVolumesRequest
+	12, // 49: epochvol.v1.AdminService.ListVolumes:input_type -> epochvol.v1.ListVolumesRequest
+	14, // 50: epochvol.v1.AdminService.DeleteVolumes:input_type -> epochvol.v1.DeleteVolumesRequest
+	16, // 51: epochvol.v1.AdminService.ResizeVolume:input_type -> epochvol.v1.ResizeVolumeRequest
+	60, // 52: epochvol.v1.AdminService.UpdateVolume:input_type -> epochvol.v1.UpdateVolumeRequest
+	4,  // 53: epochvol.v1.AdminService.UpdateAttachments:input_type -> epochvol.v1.UpdateAttachmentsRequest
+	18, // 54: epochvol.v1.AdminService.VerifyVolume:input_type -> epochvol.v1.VerifyVolumeRequest
+	77, // 55: epochvol.v1.AdminService.GetVolumeCounters:input_type -> epochvol.v1.GetVolumeCountersRequest
+	21, // 56: epochvol.v1.AdminService.MoveVolumes:input_type -> epochvol.v1.MoveVolumesRequest
+	24, // 57: epochvol.v1.AdminService.PromoteVolume:input_type -> epochvol.v1.PromoteVolumeRequest
+	28, // 58: epochvol.v1.AdminService.ListFailovers:input_type -> epochvol.v1.ListFailoversRequest
+	31, // 59: epochvol.v1.AdminService.ListLostWrites:input_type -> epochvol.v1.ListLostWritesRequest
+	33, // 60: epochvol.v1.AdminService.AddLostWrites:input_type -> epochvol.v1.AddLostWritesRequest
+	38, // 61: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
+	78, // 62: epochvol.v1.AdminService.ListEvents:input_type -> epochvol.v1.ListEventsRequest
+	79, // 63: epochvol.v1.AdminService.ListIncidents:input_type -> epochvol.v1.ListIncidentsRequest
+	44, // 64: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
+	46, // 65: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
+	48, // 66: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
+	50, // 67: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
+	64, // 68: epochvol.v1.AdminService.CreateTenant:input_type -> epochvol.v1.CreateTenantRequest
+	66, // 69: epochvol.v1.AdminService.ListTenants:input_type -> epochvol.v1.ListTenantsRequest
+	68, // 70: epochvol.v1.AdminService.UpdateTenant:input_type -> epochvol.v1.UpdateTenantRequest
+	70, // 71: epochvol.v1.AdminService.DeleteTenant:input_type -> epochvol.v1.DeleteTenantRequest
+	52, // 72: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
+	54, // 73: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
+	56, // 74: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
+	58, // 75: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
+	11, // 76: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
+	13, // 77: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
+	15, // 78: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
+	17, // 79: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
+	62, // 80: epochvol.v1.AdminService.UpdateVolume:output_type -> epochvol.v1.UpdateVolumeResponse
+	5,  // 81: epochvol.v1.AdminService.UpdateAttachments:output_type -> epochvol.v1.UpdateAttachmentsResponse
+	19, // 82: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
+	80, // 83: epochvol.v1.AdminService.GetVolumeCounters:output_type -> epochvol.v1.VolumeCounters
+	23, // 84: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
+	25, // 85: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
+	29, // 86: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
+	32, // 87: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
+	34, // 88: epochvol.v1.AdminService.AddLostWrites:output_type -> epochvol.v1.AddLostWritesResponse
+	39, // 89: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
+	81, // 90: epochvol.v1.AdminService.ListEvents:output_type -> epochvol.v1.ListEventsResponse
+	82, // 91: epochvol.v1.AdminService.ListIncidents:output_type -> epochvol.v1.ListIncidentsResponse
+	45, // 92: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
+	47, // 93: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
+	49, // 94: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
+	51, // 95: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
+	65, // 96: epochvol.v1.AdminService.CreateTenant:output_type -> epochvol.v1.CreateTenantResponse
+	67, // 97: epochvol.v1.AdminService.ListTenants:output_type -> epochvol.v1.ListTenantsResponse
+	69, // 98: epochvol.v1.AdminService.UpdateTenant:output_type -> epochvol.v1.UpdateTenantResponse
+	71, // 99: epochvol.v1.AdminService.DeleteTenant:output_type -> epochvol.v1.DeleteTenantResponse
+	53, // 100: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
+	55, // 101: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
+	57, // 102: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
+	59, // 103: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
+	76, // [76:104] is the sub-list for method output_type
+	48, // [48:76] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_epochvol_v1_admin_proto_init() }
@@ -6473,18 +6575,18 @@ func file_epochvol_v1_admin_proto_init() {
 	file_epochvol_v1_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	file_epochvol_v1_admin_proto_msgTypes[7].OneofWrappers = []any{}
 	file_epochvol_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[26].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[36].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[50].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[59].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[67].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[27].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[37].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[51].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[60].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[68].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_epochvol_v1_admin_proto_rawDesc), len(file_epochvol_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   75,
+			NumMessages:   76,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

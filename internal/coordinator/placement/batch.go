@@ -84,6 +84,10 @@ type candidate struct {
 	chosenLoads [RoleCount]Load
 	// incomingBytes caches sumIncomingBytes.
 	incomingBytes *int64
+	// leavingOwnerCount caches countLeavingOwners.
+	leavingOwnerCount *int64
+	// spreadCount is the number of clones that the batch moves from the node.
+	spreadCount int64
 }
 
 // NewBatch returns a batch without choices.

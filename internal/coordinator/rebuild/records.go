@@ -57,6 +57,7 @@ func deriveRecords(nodes []*wire.NodeRecord, dumps []Dump, emptyQuorumID uint64)
 		record.LastSnapshotId += CounterMargin
 		// An unreachable owner may have reset a remote copy under a later record.
 		record.IsRemotePrefixWhole = record.IsRemotePrefixWhole && g.hasOwnerRecord
+		record.PendingClone = nil // An unreachable owner may have served the clone, which must then not be abandoned.
 		if record.Name != "" {
 			record.LastVolumeId += volumeIDMargin
 		}

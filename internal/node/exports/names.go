@@ -17,7 +17,7 @@ func listNames(group *replication.GroupView) (names []string) {
 			names = append(names, volume.GetExportName())
 		}
 		for _, snapshot := range group.Record.Snapshots {
-			isReady := snapshot.Sequence != 0 && snapshot.SizeBytesByVolume[volume.Id] != 0
+			isReady := snapshot.Sequence != 0 && snapshot.SizeBytesByVolume[volume.Id] != 0 && !snapshot.IsForClones
 			if isReady && group.Catalog.HasExport(volume.Id, snapshot.Id) {
 				names = append(names, volume.GetShortestExportName(snapshot))
 			}

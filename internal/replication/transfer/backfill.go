@@ -133,9 +133,10 @@ func (g *Group) GetBackfillProgress() *wire.BackfillProgress {
 }
 
 // AdvanceBackfills closes the holes that are filled, and starts scans for the others.
-// It also retries the repair of corrupt blocks.
+// It also retries the repair of corrupt blocks, and starts the copies of bases.
 func (m *Manager) AdvanceBackfills() {
 	m.advanceRepairs()
+	m.advanceBaseFills()
 	now := m.getTime()
 	m.backfill.groups = slices.DeleteFunc(m.backfill.groups, func(g *Group) bool {
 		g.CloseHoles()

@@ -39,7 +39,7 @@ func (c *comparison) addSnapshots(volumeID uint32) {
 	compareSequences := func(a, b *wire.SnapshotRecord) int { return cmp.Compare(a.Sequence, b.Sequence) }
 	for _, snapshot := range slices.SortedFunc(slices.Values(c.group.getRecord().Snapshots), compareSequences) {
 		sequence := store.Sequence(snapshot.Sequence)
-		isReady := sequence != 0 && sequence <= c.pin.Sequence && !snapshot.IsDeleting
+		isReady := sequence != 0 && sequence <= c.pin.Sequence && !snapshot.IsDeleting && !snapshot.IsForClones
 		if isReady && (volumeID == 0 || snapshot.SizeBytesByVolume[volumeID] != 0) {
 			c.addState(snapshot, sequence, volumeID)
 		}

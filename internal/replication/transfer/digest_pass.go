@@ -22,7 +22,7 @@ func (g *Group) startDigestPass(pin *Pin, request digestRequest) *digestPass {
 		return sequence < request.span.End || sequence > maxSequence
 	})
 	slices.Sort(states)
-	if len(states) < 2 || states[0] != request.span.End {
+	if len(states) < 2 || states[0] != request.span.End || g.manager.store.HasBase(g.id) {
 		return nil
 	}
 	return &digestPass{states: states, totals: slices.Repeat([]store.Digest{{Next: request.cursor}}, len(states))}

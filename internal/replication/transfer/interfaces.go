@@ -55,7 +55,7 @@ type Peer interface {
 
 // Replica is a node's replica of one group.
 type Replica interface {
-	// GetMetadata returns the present metadata. A Group changes only its Holes and DamagedExtents.
+	// GetMetadata returns the present metadata. A Group changes only the fields of its transfers.
 	GetMetadata() *wire.ReplicaMetadata
 	GetState() ReplicaState
 	IsVolumeDeleted(volume store.VolumeID) bool

@@ -201,5 +201,6 @@ func (g *Group) awaitReply(task *eventloop.Task, node string, request *wire.Sour
 	case call.reply.Error != "":
 		return nil, fmt.Errorf("read from node %s: %s", node, call.reply.Error)
 	}
+	g.noteRecordVersion(call.reply)
 	return call.reply, nil
 }

@@ -79,6 +79,9 @@ func (m *Manager) readSource(task *eventloop.Task, reader *Source, request *wire
 	default:
 		err = fmt.Errorf("unknown operation %d", request.Operation)
 	}
+	if request.Operation == wire.SourceOperation_SOURCE_OPERATION_SCAN || len(result.DecodedRecords) > 0 {
+		result.RecordVersion = max(g.getRecord().GetVersion(), g.replica.GetMetadata().CopiedRecordVersion)
+	}
 	if err == nil && g.getChangeCount() != changeCount {
 		return ErrReplicaChanged
 	}

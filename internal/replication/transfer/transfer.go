@@ -62,12 +62,13 @@ type Metrics struct {
 
 // Manager holds what the transfers of one node share.
 type Manager struct {
-	options  Options
-	node     Node
-	store    *store.Store
-	backfill backfillState
-	repairs  repairPasses
-	metrics  Metrics
+	options   Options
+	node      Node
+	store     *store.Store
+	backfill  backfillState
+	baseFills baseFills
+	repairs   repairPasses
+	metrics   Metrics
 
 	partialRecords []*partialRecord
 	// tailBufferGroups may have a tailBuffer, and tailBufferBytes is the data of all of them.
@@ -96,6 +97,7 @@ type Group struct {
 	replica Replica
 
 	backfill        groupBackfill
+	baseFill        groupBaseFill
 	sources         groupSources
 	servedChunks    map[*Source]*servedChunk
 	witnessBackfill witnessBackfill

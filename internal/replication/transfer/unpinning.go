@@ -113,7 +113,7 @@ func (g *Group) unpinRanges(task *eventloop.Task, pinnedThrough uint64, owner *R
 // reserveCatchUpSpace reports whether the replica fits once it has grown by growthBytes. Replicas
 // that shrink count on each other, since none of them may free enough by itself.
 func (g *Group) reserveCatchUpSpace(growthBytes int64) bool {
-	if g.replica.HasDrill() { // Its pin would keep the older versions.
+	if g.replica.HasDrill() || g.manager.store.IsBaseSource(g.id) { // Its pin would keep the older versions.
 		return false
 	}
 	g.backfill.freeableBytes = max(-growthBytes, 0)

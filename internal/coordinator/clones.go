@@ -1,0 +1,134 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochvol/epochvol/internal/coordinator/placement"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A pending clone serves no client. The planner completes it once the loss of a node or a region would
+// not lose its data, and deletes it if a failure blocks it before that. It then spreads its replicas.
+
+// A snapshot for clones outlives the last attempt of its request by cloneSnapshotLifetime.
+const cloneSnapshotLifetime = 30 * time.Second
+
+// planClone requires a status of the record's version, and follows planRemotePrefix.
+func (c *Coordinator) planClone(g *group, status *wire.GroupStatus, edit *recordEdit, p *placementBatch) {
+	c.planCloneSnapshots(g, edit, p.now)
+	if edit.record.PendingClone != nil && edit.record.IsRemotePrefixWhole && c.areCloneFollowersReady(g.record, status, p.now) {
+		edit.editRecord().PendingClone = nil
+	}
+	for edit.record.PendingClone == nil && edit.record.SpreadStep != wire.SpreadStep_SPREAD_STEP_NONE {
+		if !p.advanceSpreadStep(edit) {
+			break
+		}
+	}
+}
+
+// areCloneFollowersReady reports whether the mirror and the full witness have caught up, unless they cannot.
+func (c *Coordinator) areCloneFollowersReady(record *wire.GroupRecord, status *wire.GroupStatus, now time.Duration) bool {
+	isUp := func(follower *wire.Follower) bool { return c.findStore(follower.GetMember()).isUp(now) }
+	awaitsMirror := isUp(record.FindCountedFollower(wire.Role_ROLE_MIRROR)) && !status.IsMirrorSynchronized
+	awaitsWitness := isUp(record.FindFullWitness()) && !status.IsWitnessComplete && !status.WitnessBackfill.GetIsOutOfSpace()
+	return !awaitsMirror && !awaitsWitness
+}
+
+// planCloneAbandonment returns the record that deletes a pending clone whose recovery is blocked, or nil.
+func (c *Coordinator) planCloneAbandonment(g *group, cause recoveryCause) *wire.GroupRecord {
+	isKept := func(volume *wire.VolumeRecord) bool { return !volume.IsDeleting() }
+	if g.record.PendingClone == nil || cause == causeNone || g.blockedEpoch != g.record.Epoch || !slices.ContainsFunc(g.record.Volumes, isKept) {
+		return nil
+	}
+	c.logger.Warn("a failure has blocked a clone that was never served, so it is deleted",
+		"first_volume", g.record.Volumes[0].Name, "reason", g.blockedReason)
+	next := proto.CloneOf(g.record)
+	for _, volume := range next.Volumes {
+		if isKept(volume) {
+			volume.DeletionRequestId = c.generateID()
+		}
+	}
+	return next
+}
+
+// advanceSpreadStep reports whether the present step has ended, or has begun its move.
+func (p *placementBatch) advanceSpreadStep(edit *recordEdit) bool {
+	record := edit.record
+	if record.VacatedNode != "" || record.PreferredOwner != "" || record.TargetRegion != "" {
+		return false
+	}
+	if record.SpreadStep >= wire.SpreadStep_SPREAD_STEP_LAST_MOVE {
+		edit.editRecord().SpreadStep = wire.SpreadStep_SPREAD_STEP_NONE
+		return true
+	}
+	decision, name := placement.SpreadStay, ""
+	switch record.SpreadStep {
+	case wire.SpreadStep_SPREAD_STEP_OWNER:
+		decision, name = p.DecideOwnerSpread(record)
+	case wire.SpreadStep_SPREAD_STEP_STANDBY:
+		decision, name = p.DecideFollowerSpread(record, record.FindCountedFollower(wire.Role_ROLE_STANDBY))
+	case wire.SpreadStep_SPREAD_STEP_WITNESS:
+		decision, name = p.DecideFollowerSpread(record, record.FindFullWitness())
+	default:
+		decision, name = p.DecideFollowerSpread(record, record.FindCountedFollower(wire.Role_ROLE_MIRROR))
+	}
+	switch decision {
+	case placement.SpreadWait:
+		return false
+	case placement.SpreadVacate:
+		edit.editRecord().VacatedNode = name
+	case placement.SpreadHandOver:
+		edit.editRecord().PreferredOwner = name
+		edit.record.IsPreferredForLoad = true
+	}
+	edit.editRecord().SpreadStep++
+	return true
+}
+
+func (c *Coordinator) setCloneSnapshotExpiry(source *cloneSource, expiry time.Duration) {
+	if g := source.group; source.snapshot.GetIsForClones() {
+		g.setSnapshotExpiry(source.snapshot.Id, expiry)
+	}
+}
+
+func (g *group) setSnapshotExpiry(id uint64, expiry time.Duration) {
+	if g.snapshotExpiries == nil {
+		g.snapshotExpiries = map[uint64]time.Duration{}
+	}
+	g.snapshotExpiries[id] = expiry
+}
+
+// planCloneSnapshots deletes each snapshot that neither its request nor a pending clone needs.
+func (c *Coordinator) planCloneSnapshots(g *group, edit *recordEdit, now time.Duration) {
+	if countSnapshots(edit.record, true) == 0 {
+		g.snapshotExpiries = nil
+	}
+	for index, snapshot := range edit.record.Snapshots {
+		if !snapshot.IsForClones || snapshot.IsDeleting {
+			continue
+		}
+		if expiry, isKnown := g.snapshotExpiries[snapshot.Id]; !isKnown {
+			g.setSnapshotExpiry(snapshot.Id, now+cloneSnapshotLifetime)
+		} else if now >= expiry && !c.hasPendingClone(g.record.Id, snapshot.Id) {
+			edit.editRecord().Snapshots[index].IsDeleting = true
+		}
+	}
+}
+
+// hasPendingClone relies on hasCloneWork, which keeps each pending clone active.
+func (c *Coordinator) hasPendingClone(groupID, snapshotID uint64) bool {
+	for _, g := range c.activeGroups {
+		if clone := g.record.PendingClone; clone.GetSourceGroupId() == groupID && clone.SnapshotId == snapshotID && !g.isDeleted {
+			return true
+		}
+	}
+	return false
+}
+
+// hasCloneWork reports whether planClone may change record without an event.
+func hasCloneWork(record *wire.GroupRecord) bool {
+	return record.PendingClone != nil || record.SpreadStep != wire.SpreadStep_SPREAD_STEP_NONE || countSnapshots(record, true) > 0
+}

@@ -1,0 +1,174 @@
+package transfer
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/capacity"
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A clone's replica reads through to its base until a fill has copied that within the store. The
+// replica is complete throughout, so nothing waits for the fill. It only frees the source's blocks,
+// and runs for one replica of a node at a time, with a reservation like that of a first copy.
+
+var errNoReservation = errors.New("the rest of the base does not fit in the store")
+
+// baseFills is what the fills of one node share.
+type baseFills struct {
+	// groups may have a base. The oldest is first.
+	groups    []*Group
+	isRunning bool
+}
+
+// groupBaseFill is the volatile state of one replica's fill.
+type groupBaseFill struct {
+	isListed  bool
+	retryTime time.Duration
+}
+
+// ResumeBaseFill follows the loading of the replica, and the attachment of a base.
+func (g *Group) ResumeBaseFill() {
+	if m := g.manager; !g.baseFill.isListed && m.store.HasBase(g.id) {
+		g.baseFill.isListed, m.baseFills.groups = true, append(m.baseFills.groups, g)
+	}
+}
+
+// MayHaveBase is true while the replica has a base, and until the next AdvanceBackfills.
+func (g *Group) MayHaveBase() bool { return g.baseFill.isListed }
+
+// GetBaseCount returns the number of replicas that had a base at the last AdvanceBackfills or since.
+func (m *Manager) GetBaseCount() int { return len(m.baseFills.groups) }
+
+func (m *Manager) advanceBaseFills() {
+	fills := &m.baseFills
+	fills.groups = slices.DeleteFunc(fills.groups, func(g *Group) bool {
+		g.baseFill.isListed = m.node.FindGroup(g.id) == g && m.store.HasBase(g.id)
+		return !g.baseFill.isListed
+	})
+	if fills.isRunning || !slices.ContainsFunc(fills.groups, (*Group).canStartBaseFill) {
+		return
+	}
+	fills.isRunning = true
+	m.options.Scheduler.SpawnTask(func(task *eventloop.Task) {
+		defer func() { fills.isRunning = false }()
+		for _, g := range slices.Clone(fills.groups) {
+			if !g.canStartBaseFill() {
+				continue
+			}
+			if err := g.fillBase(task); err != nil && !errors.Is(err, ErrReplicaChanged) {
+				m.options.Logger.Debug("the copy of a base will be retried", "group", g.id, "error", err)
+				g.baseFill.retryTime = m.getTime() + estimateInterval
+			}
+		}
+	})
+}
+
+func (g *Group) canStartBaseFill() bool {
+	return g.baseFill.retryTime <= g.manager.getTime() && g.needsBaseFill()
+}
+
+// needsBaseFill is false while the replica may be about to leave the node.
+func (g *Group) needsBaseFill() bool {
+	m, record := g.manager, g.getRecord()
+	return record != nil && record.SpreadStep == wire.SpreadStep_SPREAD_STEP_NONE &&
+		record.VacatedNode != m.options.NodeName && !g.replica.GetState().IsSealed && m.store.HasBase(g.id)
+}
+
+// fillBase copies the rest of the base and releases it, unless needsBaseFill becomes false.
+func (g *Group) fillBase(task *eventloop.Task) error {
+	m, metadata, changeCount := g.manager, g.replica.GetMetadata(), g.getChangeCount()
+	if metadata.BaseFill == nil {
+		metadata.BaseFill = &wire.Hole{End: uint64(store.BaseSequence)}
+	}
+	progress, class := metadata.BaseFill, min(g.replica.GetCopyClass(), capacity.ClassRemoteCopy)
+	if !progress.IsScanned {
+		reservation, err := g.reserveBaseSpace(task, progress, class)
+		if err != nil {
+			return err
+		}
+		defer reservation.ReleaseBytes()
+		readChunk := func(task *eventloop.Task, cursor store.Cursor) (*Result, error) {
+			return g.readBaseChunk(task, cursor, class)
+		}
+		err = g.scanHole(task, progress, readChunk, func(result *Result) {
+			reservation.LimitBytes(reservation.GetRemainingBytes() - min(reservation.GetRemainingBytes(), uint64(result.DataBytes)))
+			g.replica.SaveMetadata()
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if !progress.IsScanned || g.getChangeCount() != changeCount {
+		return ErrReplicaChanged
+	}
+	m.store.ReleaseBase(g.id)
+	metadata.BaseFill = nil
+	g.replica.SaveMetadata()
+	m.node.AwaitDurable(task)
+	return nil
+}
+
+func (g *Group) reserveBaseSpace(task *eventloop.Task, progress *wire.Hole, class capacity.Class) (*capacity.Reservation, error) {
+	m, changeCount := g.manager, g.getChangeCount()
+	var baseBytes uint64
+	var err error
+	task.RunBlocking(func() { baseBytes, err = m.store.EstimateScanBytes(g.id, store.Range{End: store.BaseSequence}) })
+	switch {
+	case err != nil:
+		return nil, m.node.CheckStoreError(err)
+	case g.getChangeCount() != changeCount:
+		return nil, ErrReplicaChanged
+	}
+	reservation, _ := m.options.Allocator.ReserveBytes(class, baseBytes-min(baseBytes, progress.ReceivedBytes))
+	if reservation == nil {
+		return nil, errNoReservation
+	}
+	return reservation, nil
+}
+
+// readBaseChunk is the scanRequester of a fill.
+func (g *Group) readBaseChunk(task *eventloop.Task, cursor store.Cursor, class capacity.Class) (*Result, error) {
+	m, maxBytes := g.manager, maxChunkBytes
+	if m.node.HasClients() {
+		maxBytes = minSourceBytes
+	}
+	limit := &m.backfill.mirrorLimit
+	maxBytes = limit.limitRequestBytes(maxBytes)
+	for delay := limit.takeBytes(maxBytes, m.getTime()); delay > 0; delay = limit.takeBytes(maxBytes, m.getTime()) {
+		task.SleepFor(delay)
+	}
+	m.node.AwaitReadTurn(task, maxBytes)
+	if !g.needsBaseFill() {
+		return nil, ErrReplicaChanged
+	}
+	result := &Result{SourceReply: &wire.SourceReply{}}
+	var next store.Cursor
+	err := g.ReadForCopy(task, func() (err error) {
+		result.DecodedVersions, next, result.IsDone, err = m.store.ScanVersions(g.id, store.Range{End: store.BaseSequence}, cursor, maxBytes)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	result.CursorVolume, result.CursorBlock = uint32(next.Volume), next.Block
+	for _, version := range result.DecodedVersions {
+		result.DataBytes += len(version.Data)
+	}
+	limit.returnBytes(maxBytes - result.DataBytes)
+	if m.options.Allocator.GetWritableBytes(class) < uint64(result.DataBytes) {
+		return nil, errStoreFull // Client writes have taken the reserved space.
+	}
+	return result, nil
+}
+
+// noteRecordVersion follows each reply of a source, before the replica stores its data.
+func (g *Group) noteRecordVersion(result *Result) {
+	if metadata := g.replica.GetMetadata(); metadata.Record != nil && result.RecordVersion > metadata.CopiedRecordVersion {
+		metadata.CopiedRecordVersion = result.RecordVersion
+		g.replica.SaveMetadata()
+	}
+}
