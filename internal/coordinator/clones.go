@@ -19,7 +19,7 @@ const cloneSnapshotLifetime = 30 * time.Second
 // planClone requires a status of the record's version, and follows planRemotePrefix.
 func (c *Coordinator) planClone(g *group, status *wire.GroupStatus, edit *recordEdit, p *placementBatch) {
 	c.planCloneSnapshots(g, edit, p.now)
-	if edit.record.PendingClone != nil && edit.record.IsRemotePrefixWhole && c.areCloneFollowersReady(g.record, status, p.now) {
+	if edit.record.PendingClone != nil && edit.record.IsRemotePrefixWhole && c.areCloneReplicasReady(g.record, status, p.now) {
 		edit.editRecord().PendingClone = nil
 	}
 	for edit.record.PendingClone == nil && edit.record.SpreadStep != wire.SpreadStep_SPREAD_STEP_NONE {
@@ -29,12 +29,13 @@ func (c *Coordinator) planClone(g *group, status *wire.GroupStatus, edit *record
 	}
 }
 
-// areCloneFollowersReady reports whether the mirror and the full witness have caught up, unless they cannot.
-func (c *Coordinator) areCloneFollowersReady(record *wire.GroupRecord, status *wire.GroupStatus, now time.Duration) bool {
+// areCloneReplicasReady reports whether the owner's base is durable, as it is with the record. The mirror
+// and the full witness must have caught up, unless they cannot.
+func (c *Coordinator) areCloneReplicasReady(record *wire.GroupRecord, status *wire.GroupStatus, now time.Duration) bool {
 	isUp := func(follower *wire.Follower) bool { return c.findStore(follower.GetMember()).isUp(now) }
 	awaitsMirror := isUp(record.FindCountedFollower(wire.Role_ROLE_MIRROR)) && !status.IsMirrorSynchronized
 	awaitsWitness := isUp(record.FindFullWitness()) && !status.IsWitnessComplete && !status.WitnessBackfill.GetIsOutOfSpace()
-	return !awaitsMirror && !awaitsWitness
+	return c.hasStored(c.findStore(record.Owner), record.Revision) && !awaitsMirror && !awaitsWitness
 }
 
 // planCloneAbandonment returns the record that deletes a pending clone whose recovery is blocked, or nil.

@@ -68,11 +68,16 @@ func (s *simulation) observeClone(g *groupModel, previous *wire.GroupRecord) {
 	}
 	s.countPath("clone completed")
 	s.triggerFault()
-	hasBase := func(progress followerProgress) bool { return progress.completeEnd >= 1 }
-	if !slices.ContainsFunc(g.epochs, func(e *epochModel) bool {
-		return e.record.Owner.Region != g.epochs[0].record.Owner.Region || slices.ContainsFunc(slices.Collect(maps.Values(e.followers)), hasBase)
-	}) {
-		s.reportFailure("%s is complete, and no other region has confirmed its data", g.name)
+	mayHoldBase := func(follower *wire.Follower) bool {
+		i := s.findNode(follower.Member.Node).instance
+		isUnknown := i == nil || s.isStoreLost(follower.Member)
+		return follower.Member.Region != g.record.Owner.Region && (isUnknown || i.store.GetReplica(g.id).Ranges[0].End > 0)
+	}
+	if !slices.ContainsFunc(previous.Followers, mayHoldBase) {
+		s.reportFailure("%s is complete, and no other region holds its data", g.name)
+	}
+	if i := s.findNode(g.record.Owner.Node).instance; i != nil && !s.isStoreLost(g.record.Owner) {
+		i.checkDurability(g.getCurrentEpoch(), 1, "completed")
 	}
 }
 
