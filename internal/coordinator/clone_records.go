@@ -105,7 +105,7 @@ func (c *Coordinator) describeCloneBase(source *cloneSource) *wire.PendingClone 
 	return clone
 }
 
-// addCloneFollowers gives each role to the source's follower in that region, or else to any node.
+// addCloneFollowers gives each role to the source's copy in that region, or else to any node.
 func (c *Coordinator) addCloneFollowers(
 	edit *recordEdit, request *epochvolv1.CreateVolumesRequest, from *wire.GroupRecord, p *placementBatch,
 ) error {
@@ -113,8 +113,9 @@ func (c *Coordinator) addCloneFollowers(
 	addSourceNode := func(r *region, role wire.Role) bool {
 		for _, follower := range from.Followers {
 			n := c.findStore(follower.Member)
-			if follower.State == wire.FollowerState_FOLLOWER_STATE_COUNTED && n != nil && n.region == r &&
-				r.isActive() && p.isEligible(n, owner, role, next) {
+			isCounted := follower.State == wire.FollowerState_FOLLOWER_STATE_COUNTED
+			hasCopy := follower.GetLoadRole() == wire.Role_ROLE_STANDBY || follower.HoldsCopy
+			if isCounted && hasCopy && n != nil && n.region == r && r.isActive() && p.isEligible(n, owner, role, next) {
 				p.countChoice(owner, n, role, nil)
 				edit.addFollower(n, role)
 				return true

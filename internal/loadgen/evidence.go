@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/clock"
@@ -212,28 +213,49 @@ func (r *Run) ReadSnapshots(ctx context.Context) error {
 		if v == nil || !snapshot.GetIsReady() {
 			continue
 		}
-		// The sequence distinguishes a snapshot from a deleted one with the same name.
-		name := fmt.Sprintf("%s#%d", snapshot.GetName(), snapshot.GetSequence())
-		r.recordEvent(history.Event{Snapshot: &history.Snapshot{
-			Volume: v.name, Name: name, Sequence: snapshot.GetSequence(), SizeBytes: snapshot.GetSizeBytes(),
-		}})
-		var reads []nbd.Request
-		v.mutex.Lock()
-		for position := uint64(0); position < v.workingSet.sizeBytes; position += readbackBytes {
-			read := v.findReadback(position)
-			if read.length == 0 {
-				continue
-			}
-			if offset := v.workingSet.getOffset(read.position); offset+uint64(read.length) <= snapshot.GetSizeBytes() {
-				reads = append(reads, nbd.Request{Offset: offset, Length: read.length})
-			}
-		}
-		v.mutex.Unlock()
-		if err := v.recordReads(ctx, snapshot.GetUri(), name, reads); err != nil {
+		if err := v.recordSnapshot(ctx, snapshot, snapshot.GetName(), v.getListing().GetNode(), snapshot.GetUri()); err != nil {
 			return fmt.Errorf("read snapshot %s of volume %s: %w", snapshot.GetName(), v.name, err)
 		}
 	}
 	return nil
+}
+
+// ReadClone adds the content of clone, which nobody has written, to the history as that of snapshot.
+// The snapshot may have been deleted.
+func (r *Run) ReadClone(ctx context.Context, snapshot *epochvolv1.Snapshot, clone *epochvolv1.Volume) error {
+	v := r.volumesByName[snapshot.GetVolume()]
+	if v == nil || r.recorder == nil {
+		return fmt.Errorf("read clone %s: the run records no history of volume %s", clone.GetName(), snapshot.GetVolume())
+	}
+	name := fmt.Sprintf("%s as %s in epoch %d", snapshot.GetName(), clone.GetName(), clone.GetEpoch())
+	if err := v.recordSnapshot(ctx, snapshot, name, clone.GetNode(), clone.GetUri()); err != nil {
+		return fmt.Errorf("read clone %s: %w", clone.GetName(), err)
+	}
+	return nil
+}
+
+// recordSnapshot reads the written sectors of snapshot from the export at uri, which nodeName serves.
+func (v *volume) recordSnapshot(ctx context.Context, snapshot *epochvolv1.Snapshot, name, nodeName, uri string) error {
+	// The sequence distinguishes a snapshot from a deleted one with the same name.
+	name = fmt.Sprintf("%s#%d", name, snapshot.GetSequence())
+	v.run.recordEvent(history.Event{Snapshot: &history.Snapshot{
+		Volume: v.name, Name: name, Sequence: snapshot.GetSequence(), SizeBytes: snapshot.GetSizeBytes(),
+	}})
+	var reads []nbd.Request
+	v.mutex.Lock()
+	for position := uint64(0); position < v.workingSet.sizeBytes; position += readbackBytes {
+		read := v.findReadback(position)
+		if read.length == 0 {
+			continue
+		}
+		if offset := v.workingSet.getOffset(read.position); offset+uint64(read.length) <= snapshot.GetSizeBytes() {
+			reads = append(reads, nbd.Request{Offset: offset, Length: read.length})
+		}
+	}
+	v.mutex.Unlock()
+	listing := proto.CloneOf(v.getListing())
+	listing.Node = nodeName
+	return v.recordReads(ctx, listing, uri, name, reads)
 }
 
 // readResizedVolumes reads the last sector of each volume that is larger than its set's size, on a new connection.
@@ -241,7 +263,7 @@ func (r *Run) readResizedVolumes(ctx context.Context) error {
 	for _, v := range r.volumes {
 		if listing := v.getListing(); listing.GetSizeBytes() > v.set.SizeBytes && listing.GetIsServing() {
 			read := nbd.Request{Offset: listing.GetSizeBytes() - history.SectorBytes, Length: history.SectorBytes}
-			if err := v.recordReads(ctx, listing.GetUri(), "", []nbd.Request{read}); err != nil {
+			if err := v.recordReads(ctx, listing, listing.GetUri(), "", []nbd.Request{read}); err != nil {
 				return fmt.Errorf("read the end of resized volume %s: %w", v.name, err)
 			}
 		}
@@ -250,8 +272,8 @@ func (r *Run) readResizedVolumes(ctx context.Context) error {
 }
 
 // recordReads performs reads on a connection of their own. Only the history checker verifies them.
-func (v *volume) recordReads(ctx context.Context, uri, snapshotName string, reads []nbd.Request) error {
-	c, err := v.run.dialConnection(ctx, v.getListing(), uri, snapshotName, nbd.DialOptions{})
+func (v *volume) recordReads(ctx context.Context, listing *epochvolv1.Volume, uri, snapshotName string, reads []nbd.Request) error {
+	c, err := v.run.dialConnection(ctx, listing, uri, snapshotName, nbd.DialOptions{})
 	if err != nil {
 		return err
 	}

@@ -90,6 +90,7 @@ func (i *instance) collectEngineMetrics(s metricSink) {
 	s.addGauge("owned_groups", "Groups that this node owns.", float64(m.OwnedGroupCount))
 	s.addGauge("replicas", "Groups of which this node holds a replica, in any role.", float64(m.ReplicaCount))
 	s.addGauge("throttled_groups", "Owned groups whose writes were delayed in the last second.", float64(m.ThrottledGroupCount))
+	s.addGauge("unfilled_clones", "Replicas of clones that still depend on the blocks of their source.", float64(m.UnfilledCloneCount))
 	s.addGauge("backfilling_groups", "Replicas that this node is backfilling.", float64(m.BackfillingGroupCount))
 	s.addGauge("groups_without_lease", "Owned groups that cannot be served now.", float64(m.GroupWithoutLeaseCount))
 	s.addGauge("witness_active_groups", "Owned groups whose witness receives the log, or holds what the standby lacks.", float64(m.WitnessActiveGroupCount))

@@ -26,9 +26,11 @@ type Metrics struct {
 	slowestWrites slowestWrites
 
 	// MaxLag is the worst lag of the groups that the node serves.
-	MaxLag                                          time.Duration
-	OwnedGroupCount, ReplicaCount                   int
-	ThrottledGroupCount, BackfillingGroupCount      int
+	MaxLag                                     time.Duration
+	OwnedGroupCount, ReplicaCount              int
+	ThrottledGroupCount, BackfillingGroupCount int
+	// UnfilledCloneCount is the number of replicas that still read through to their base.
+	UnfilledCloneCount                              int
 	GroupWithoutLeaseCount, WitnessActiveGroupCount int
 	// RetainedLogBytes is the log that the owners hold in memory.
 	RetainedLogBytes uint64
@@ -59,6 +61,7 @@ func (e *Engine) GetMetrics() Metrics {
 	now, metrics := e.getTime(), e.metrics
 	metrics.LagBreachCount = e.identity.LagBreachCount
 	metrics.Metrics = e.transfers.GetMetrics()
+	metrics.UnfilledCloneCount = e.transfers.GetBaseCount()
 	metrics.ReplicaCount, metrics.BackfillingGroupCount, metrics.RetainedLogBytes = len(e.groups), e.transfers.GetBackfillCount(), e.admission.retainedBytes
 	metrics.slowestWrites.finishInterval(now)
 	metrics.SlowestWrites = metrics.slowestWrites.totals
