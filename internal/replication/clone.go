@@ -45,6 +45,10 @@ func (g *group) attachBase() bool {
 	g.changeCount++
 	g.reloadRanges()
 	g.transfer.ResumeBaseFill()
+	g.scheduleConfirmation()
+	if g.mirror != nil {
+		e.scheduleMirrorCommit() // Its confirmation starts no commit.
+	}
 	return true
 }
 
@@ -78,14 +82,9 @@ func (g *group) holdsCloneBase(clone *wire.PendingClone) bool {
 func (e *Engine) attachLateBases() {
 	e.pendingClones = slices.DeleteFunc(e.pendingClones, func(g *group) bool { return !g.needsBase() })
 	for _, g := range e.pendingClones {
-		if g.membership == nil || !g.attachBase() {
-			continue
-		}
-		g.reconcileHoles()
-		g.saveMetadata()
-		g.scheduleConfirmation()
-		if g.mirror != nil {
-			e.scheduleMirrorCommit() // Its confirmation starts no commit.
+		if g.membership != nil && g.attachBase() {
+			g.reconcileHoles()
+			g.saveMetadata()
 		}
 	}
 }

@@ -2894,7 +2894,7 @@
   test: TestConcurrentCreationsFillQuotaExactly
   edits:
     - file: internal/coordinator/quota.go
-      old: "exceedsQuota(ledger.reservedBytes+addedBytes)"
+      old: "c.checkQuota(tenant, ledger.reservedBytes+addedBytes) != nil"
       new: "false"
 - name: quota-ignores-other-coordinator
   rule: Only the holder of a tenant's token adds bytes to it
@@ -3365,6 +3365,99 @@
     - file: internal/coordinator/epoch.go
       old: "min(volume.LastAsyncSequence, choice.fork)"
       new: "0"
+
+# Clones.
+- name: base-tree-deleted
+  rule: The store keeps a deleted tree while a base needs it
+  package: ./internal/store
+  test: TestBasesMatchModel
+  edits:
+    - file: internal/store/sweep.go
+      old: "if s.applied.layerPins[t] != nil {"
+      new: "if false {"
+- name: base-unpinned
+  rule: A base pins its source's state
+  package: ./internal/store
+  test: TestBasesMatchModel
+  edits:
+    - file: internal/store/base_trees.go
+      old: "pins = append(pins, s.applied.layerPins[t]...)"
+      new: "_ = t"
+- name: base-prefix-swept
+  rule: A dropped prefix is freed only after its last base
+  package: ./internal/store
+  test: TestDroppedPrefixIsFreedAfterItsLastBase
+  edits:
+    - file: internal/store/sweep.go
+      old: "\tif r.hasLayerPins {\n"
+      new: "\tif false {\n"
+- name: base-source-cut
+  rule: A cut below a base's state empties the source
+  package: ./internal/store
+  test: TestBasesMatchModel
+  edits:
+    - file: internal/store/mutation.go
+      old: "s.extendCutBelowBase(r, &m)"
+      new: ""
+- name: base-tree-not-collected
+  rule: Garbage collection looks up the blocks of a detached tree
+  package: ./internal/store
+  test: TestBasesMatchModel
+  edits:
+    - file: internal/store/relocation.go
+      old: "\t\tvolumes[key] = true\n"
+      new: "\t\t_ = key\n"
+- name: base-of-earlier-epoch
+  rule: A pin of an earlier epoch is no base
+  package: ./internal/replication
+  test: TestOnlyAnExactSnapshotIsACloneBase
+  edits:
+    - file: internal/replication/clone.go
+      old: "case g.metadata.Record.Epoch < clone.SourceEpoch:"
+      new: "case false:"
+- name: base-of-later-copy
+  rule: A replica that was copied under a later record is no base
+  package: ./internal/replication
+  test: TestOnlyAnExactSnapshotIsACloneBase
+  edits:
+    - file: internal/replication/clone.go
+      old: "case g.metadata.CopiedRecordVersion > clone.SourceVersion:"
+      new: "case false:"
+- name: pending-clone-served
+  rule: A pending clone serves no client
+  test: TestLaggingStandbyAttachesBaseLater
+  edits:
+    - file: internal/replication/group_view.go
+      old: " && record.PendingClone == nil"
+      new: ""
+- name: clone-without-remote-copy
+  rule: A clone is complete only once another region holds its data
+  test: TestLaggingStandbyAttachesBaseLater
+  edits:
+    - file: internal/coordinator/clones.go
+      old: " && edit.record.IsRemotePrefixWhole &&"
+      new: " &&"
+- name: clone-with-volatile-base
+  rule: A clone is complete only once its owner's base is durable
+  test: TestCloneIsNotServedBeforeItsOwnersBaseIsDurable
+  edits:
+    - file: internal/coordinator/clones.go
+      old: "c.hasStored(c.findStore(record.Owner), record.Revision) && "
+      new: ""
+- name: pending-clone-promoted
+  rule: A pending clone has no failover with a loss
+  test: TestCloneWithoutItsDataIsDeleted
+  edits:
+    - file: internal/coordinator/recovery.go
+      old: "r.record.PendingClone != nil && !r.choice.isLossless"
+      new: "false"
+- name: rebuilt-clone-pending
+  rule: A rebuild of the quorum leaves no clone pending
+  test: TestRebuildDoesNotAbandonServedClone
+  edits:
+    - file: internal/coordinator/rebuild/records.go
+      old: "record.PendingClone = nil"
+      new: "_ = record"
 
 # Events and incidents.
 - name: failover-without-event

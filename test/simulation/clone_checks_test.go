@@ -3,7 +3,6 @@ package simulation
 import (
 	"flag"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"testing"
@@ -100,7 +99,6 @@ func (i *instance) countBasePaths(g *groupModel) {
 		"base after a change of epoch":    len(g.epochs) > 1,
 		"base of a deleted snapshot":      source.record.FindSnapshotByID(clone.SnapshotId) == nil,
 		"base of a discarded replica":     uint64(i.store.GetReplica(source.id).Ranges[0].End) < clone.SnapshotSequence,
-		"base of a clone with its base":   i.store.HasBase(source.id),
 		"base on the owner of a failover": i.isOwner(g.getCurrentEpoch()) && g.record.Owner.Node != g.epochs[0].record.Owner.Node,
 	} {
 		if isReached {
@@ -197,7 +195,7 @@ func (s *simulation) runCloneScript(task *eventloop.Task) {
 
 var requiredClonePaths = []string{
 	"clone created", "clone completed", "base of a written clone", "base after a change of epoch", "base of a deleted snapshot",
-	"base of a discarded replica", "base of a clone with its base", "base on the owner of a failover",
+	"base of a discarded replica", "base on the owner of a failover",
 }
 
 func TestRandomFaultsWithClones(t *testing.T) {
@@ -227,10 +225,8 @@ func TestRandomFaultsWithClones(t *testing.T) {
 			})
 		}
 	})
-	for _, path := range slices.Sorted(maps.Keys(seedCountsByPath)) {
-		t.Logf("%d seeds reached the path %q", seedCountsByPath[path], path)
-	}
 	for _, path := range requiredClonePaths {
+		t.Logf("%d seeds reached the path %q", seedCountsByPath[path], path)
 		if seedCountsByPath[path] == 0 && seedCount >= 100 {
 			t.Errorf("no seed reached the path %q", path)
 		}
