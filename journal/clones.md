@@ -1,0 +1,56 @@
+# Clones read through to their source inside the store
+
+## Problem
+
+A copy of a volume took `nbdcopy` through a client, and then the standby's copy across the WAN: an estimated 21 minutes for a staging database. A clone should be writable and protected at once, and must outlive its source.
+
+## Decision
+
+A clone is a new group whose sequence 1 writes a snapshot of the source. Its volumes keep the source's IDs. Its first record has fork 1 and floor 1, and claims no remote copy: it is the record of a group whose standby has lost its disk. Every rule for that state applies unchanged, so a follower that has nothing is backfilled.
+
+A node that holds the snapshot skips that backfill. `AttachBase` gives its replica the range (0, 1], and the store answers reads, scans, digests and block status from the source's tree for each block that the replica lacks. Replication and recovery see a complete replica. The fill is a scan of (0, 1] that the replica inserts into itself.
+
+| Rule | Without it |
+|---|---|
+| The store keeps a tree that a base refers to, through a cut to 0 and the deletion of a volume or a replica. The sweep of a dropped prefix waits. | A follower loses a confirmed range without a lost disk. |
+| A cut below a base's state empties the source's replica. Such a source does not unpin its ranges, so no fork needs that cut. | One tree would hold two histories with the same sequences. |
+| A pin is a base only in the source's epoch of the clone's record, or a later one. | A lossless recovery can cut a pending marker, and log it again with the same sequence. |
+| A pin is a base only if no node with a later record has supplied the replica (`copied_record_version`). | That node may have deleted the snapshot, and the pin then lacks blocks. |
+| A copy that awaits a comparison is no base. | The clone would inherit a difference without the mark. |
+| A pending clone serves no client. It is complete once the remote prefix is whole and the owner has stored the record. | See below. |
+| A pending clone has no failover with a loss. A blocked recovery deletes it. | A forced promotion serves an empty volume. |
+| A rebuild of the quorum leaves no clone pending. | Only the unreachable owner may know that the clone was served, and the planner would delete it. |
+
+The source's record has no reference to its clones. A deletion therefore never waits. The snapshot that a request takes of a live volume stays only while a clone is pending, so that a lagging standby can still attach it.
+
+A clone of an unfilled clone gets the layers of both, so it does not wait for a fill.
+
+## Options
+
+Only the first was built. The others were rejected from the code, without a measurement.
+
+- **Detach the source's tree in the store.** One place sees every removal. Garbage collection must then look up a block in two trees, and skips its fast path for those volumes.
+- **Cut the source to the pin instead of emptying it.** A valid prefix is always a legal replica, and the store would not change. But a release, a reset, an eviction, a removal and a forced promotion each need their own exception, and the last two cannot keep the prefix.
+- **Let scans and digests wait for the fill.** That is less code in the store. A node without room for the fill could then never supply the move that would relieve it.
+- **Prepare the bases first, and commit the record afterwards.** A controller that fails in between leaves bases without a record, and no timeout for them is safe.
+- **Share blocks for good.** A clone would take no space. The log names one group for each block, and garbage collection assumes one reference.
+
+## Spreading
+
+The balancer moves owners and standbys only for space, so a hundred small clones would stay on three nodes. Each clone therefore passes once through `SpreadStep`: the mirror, the owner, the former owner, the standby and the witness. A role leaves if its node has 4 more than its share. The owner only exchanges roles with the mirror, because a drain would drop and rebuild that copy in a region of two nodes. No node fills a clone before the last step.
+
+In four runs of the simulation with 100 clones and 4 nodes in each region, each node ended with 20 to 29 owners, standbys and mirrors.
+
+## Wrong guesses
+
+The simulation found these in the first 7,000 seeds with clones.
+
+- **A remote confirmation implies that the owner's disk has the sequence.** That holds for records, which the owner ships after its commit. A follower attaches a base by itself. With the owner's disk stalled, a clone was completed, and a power loss then caused a failover with a new generation. Completion now needs the owner's durable record.
+- **A pending clone can fail over like any group.** If the owner had never received the record, the report blamed a restored disk. Nothing can be lost before the first client, so the clone is deleted instead.
+- **A base arrives with the first record or in a tick.** A later record also attaches it, and that path sent no confirmation. An idle clone then stayed pending.
+
+## Measurements
+
+[The manual](../docs/clones.md#speed) has the times. Up to one second passes in the polls and commits of the snapshot, the record and its completion, whatever the size. The fills of 2.5 GiB ran at about 570 MB/s on each of two nodes.
+
+Not measured: client latency during a fill, and a source of more than 2.5 GiB.
