@@ -18,13 +18,21 @@ func parseCloneSource(value string, names []string) (*epochvolv1.Clone, error) {
 		return nil, fmt.Errorf("invalid --from %q: expected SOURCE or SOURCE+SNAPSHOT", value)
 	}
 	if len(names) > client.MaxNamesPerRequest {
-		return nil, fmt.Errorf("invalid --count %d: expected at most %d with --from", len(names), client.MaxNamesPerRequest)
+		return nil, fmt.Errorf(
+			"invalid --count %d: expected at most %d with --from",
+			len(names),
+			client.MaxNamesPerRequest,
+		)
 	}
 	return &epochvolv1.Clone{Names: names, Source: source, Snapshot: snapshot}, nil
 }
 
 // createClones sends request, and returns the volumes of its clones.
-func (a *application) createClones(ctx context.Context, admin *client.Client, request *epochvolv1.CreateVolumesRequest) ([]string, error) {
+func (a *application) createClones(
+	ctx context.Context,
+	admin *client.Client,
+	request *epochvolv1.CreateVolumesRequest,
+) ([]string, error) {
 	response, err := admin.CreateVolumes(ctx, request)
 	if err != nil {
 		return nil, fmt.Errorf("clone %s: %w", request.Clone.Source, err)
@@ -36,10 +44,14 @@ func (a *application) createClones(ctx context.Context, admin *client.Client, re
 	return response.GetClonedVolumeNames(), nil
 }
 
-var errCloneAbandoned = errors.New("a clone was deleted before it was served, by a command or because a node failed: create it again")
+var errCloneAbandoned = errors.New(
+	"a clone was deleted before it was served, by a command or because a node failed: create it again",
+)
 
 // createCloneWaiter returns a function that waits until each clone is served in its home region.
-func createCloneWaiter(admin *client.Client) func(context.Context, []string, client.ProgressFunc) ([]*epochvolv1.Volume, error) {
+func createCloneWaiter(
+	admin *client.Client,
+) func(context.Context, []string, client.ProgressFunc) ([]*epochvolv1.Volume, error) {
 	return func(ctx context.Context, names []string, reportProgress client.ProgressFunc) ([]*epochvolv1.Volume, error) {
 		volumes, err := admin.WaitUntilMoved(ctx, names, reportProgress)
 		if err != nil {

@@ -17,8 +17,9 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// A clone is a new group whose sequence 1 writes a snapshot of its source. This file checks the request
-// and takes that snapshot, clone_records.go creates the first record, and clones.go completes it.
+// A clone is a new group whose sequence 1 writes a snapshot of its source. This file checks the
+// request and takes that snapshot, clone_records.go creates the first record, and clones.go
+// completes it.
 
 // After snapshotWaitTimeout a request returns `unavailable`, and its retry continues the wait.
 const snapshotWaitTimeout = 10 * time.Second
@@ -70,7 +71,10 @@ func (c *Coordinator) createClones(
 	response := &epochvolv1.CreateVolumesResponse{ClonedVolumeNames: c.listClonedVolumes(request)}
 	if len(response.ClonedVolumeNames) > 0 {
 		record := c.findByName(quorum.TableVolumeNames, response.ClonedVolumeNames[0]).record
-		response.Warnings = slices.Concat(c.listTenantWarnings(record.Tenant), c.listProvisioningWarnings(record.HomeRegion, 0))
+		response.Warnings = slices.Concat(
+			c.listTenantWarnings(record.Tenant),
+			c.listProvisioningWarnings(record.HomeRegion, 0),
+		)
 	}
 	return response, nil
 }
@@ -128,18 +132,23 @@ func (s *cloneSource) getSizeBytes(volume *wire.VolumeRecord) uint64 {
 // isSnapshotUsable reports whether the source's owner could attach the snapshot as a base now.
 func (c *Coordinator) isSnapshotUsable(source *cloneSource) bool {
 	status := c.getStatus(source.group, c.getTime())
-	return source.snapshot.GetSequence() != 0 && status.GetIsServing() && status.Acknowledged >= source.snapshot.Sequence
+	return source.snapshot.GetSequence() != 0 && status.GetIsServing() &&
+		status.Acknowledged >= source.snapshot.Sequence
 }
 
-// planClones plans the clones that no earlier attempt of request has created. It returns errSnapshotPending
-// only after all other checks, so that a request which they refuse takes no snapshot.
+// planClones plans the clones that no earlier attempt of request has created. It returns
+// errSnapshotPending only after all other checks, so that a request which they refuse takes no
+// snapshot.
 func (c *Coordinator) planClones(request *epochvolv1.CreateVolumesRequest) (plan provisioningPlan, err error) {
 	if !c.hasFormatVersion(4) {
 		return plan, createError(connect.CodeFailedPrecondition,
 			"a clone needs format version 4: finish the upgrade that `epochvol status` describes")
 	}
 	tag := ComputeRequestTag(request)
-	names := slices.DeleteFunc(slices.Clone(request.Clone.Names), func(name string) bool { return c.findClone(name, tag) != nil })
+	names := slices.DeleteFunc(
+		slices.Clone(request.Clone.Names),
+		func(name string) bool { return c.findClone(name, tag) != nil },
+	)
 	if len(names) == 0 {
 		return plan, nil
 	}
@@ -151,7 +160,12 @@ func (c *Coordinator) planClones(request *epochvolv1.CreateVolumesRequest) (plan
 		return plan, err
 	}
 	if len(c.groups)+len(names) > maxGroupCount {
-		return plan, createError(connect.CodeResourceExhausted, "the cluster has %d groups, and its limit is %d", len(c.groups), maxGroupCount)
+		return plan, createError(
+			connect.CodeResourceExhausted,
+			"the cluster has %d groups, and its limit is %d",
+			len(c.groups),
+			maxGroupCount,
+		)
 	}
 	if plan, err = c.planCloneRecords(request, source, names); err != nil {
 		return plan, err
@@ -186,9 +200,17 @@ func (c *Coordinator) checkCloneSource(request *epochvolv1.CreateVolumesRequest,
 	return nil
 }
 
-// awaitCloneSnapshot takes the snapshot of a live source unless request has one, and waits until it is usable.
-func (c *Coordinator) awaitCloneSnapshot(task *eventloop.Task, request *epochvolv1.CreateVolumesRequest, deadline time.Duration) error {
-	if err := c.applyChanges(task, func() ([]quorum.Transaction, error) { return c.planCloneSnapshot(request) }); err != nil {
+// awaitCloneSnapshot takes the snapshot of a live source unless request has one, and waits until it
+// is usable.
+func (c *Coordinator) awaitCloneSnapshot(
+	task *eventloop.Task,
+	request *epochvolv1.CreateVolumesRequest,
+	deadline time.Duration,
+) error {
+	if err := c.applyChanges(
+		task,
+		func() ([]quorum.Transaction, error) { return c.planCloneSnapshot(request) },
+	); err != nil {
 		return err
 	}
 	for c.getTime() < deadline {
@@ -211,7 +233,12 @@ func (c *Coordinator) planCloneSnapshot(request *epochvolv1.CreateVolumesRequest
 	}
 	next := proto.CloneOf(source.group.record)
 	if countSnapshots(next, true) >= maxSnapshotCount {
-		return nil, createError(connect.CodeUnavailable, "%d other requests are cloning %s", maxSnapshotCount, request.Clone.Source)
+		return nil, createError(
+			connect.CodeUnavailable,
+			"%d other requests are cloning %s",
+			maxSnapshotCount,
+			request.Clone.Source,
+		)
 	}
 	name := fmt.Sprintf("clone.%016x", c.generateID())
 	c.addSnapshot(next, name, ComputeRequestTag(request)).IsForClones = true

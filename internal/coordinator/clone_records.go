@@ -13,18 +13,21 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// A clone starts on its source's nodes, which have its data. Its first record claims no remote copy:
-// it looks like that of a group whose standby has lost its disk after sequence cloneSequence.
+// A clone starts on its source's nodes, which have its data. Its first record claims no remote
+// copy: it looks like that of a group whose standby has lost its disk after sequence cloneSequence.
 
 // cloneSequence is the sequence at which a clone has its source's data.
 const cloneSequence = 1
 
-// planCloneRecords returns one transaction for each of names. Each requires the source's present record.
+// planCloneRecords returns one transaction for each of names. Each requires the source's present
+// record.
 func (c *Coordinator) planCloneRecords(
 	request *epochvolv1.CreateVolumesRequest, source *cloneSource, names []string,
 ) (plan provisioningPlan, err error) {
 	tag, p, sourceRecord := ComputeRequestTag(request), c.newPlacement(c.getTime()), source.group.record
-	guard := quorum.Transaction{Conditions: []quorum.Condition{{Key: quorum.GetGroupKey(sourceRecord.Id), Revision: sourceRecord.Revision}}}
+	guard := quorum.Transaction{
+		Conditions: []quorum.Condition{{Key: quorum.GetGroupKey(sourceRecord.Id), Revision: sourceRecord.Revision}},
+	}
 	usedNames := map[string]bool{}
 	for index, name := range names {
 		next, err := c.createCloneRecord(request, source, p)
@@ -47,7 +50,10 @@ func (c *Coordinator) planCloneRecords(
 		for _, volume := range next.Volumes {
 			plan.tenant, plan.addedBytes = next.Tenant, plan.addedBytes+volume.SizeBytes
 		}
-		plan.transactions = append(plan.transactions, joinTransactions(joinTransactions(transaction, guard), createGroupPut(next)))
+		plan.transactions = append(
+			plan.transactions,
+			joinTransactions(joinTransactions(transaction, guard), createGroupPut(next)),
+		)
 	}
 	return plan, nil
 }
@@ -147,13 +153,17 @@ func (c *Coordinator) addCloneFollowers(
 	return nil
 }
 
-// listCloneStandbyRegions returns the regions for the first standby of next, by preference. A clone with
-// another home region starts with its standby there, and then moves.
+// listCloneStandbyRegions returns the regions for the first standby of next, by preference. A clone
+// with another home region starts with its standby there, and then moves.
 func (c *Coordinator) listCloneStandbyRegions(
 	request *epochvolv1.CreateVolumesRequest, from, next *wire.GroupRecord, p *placementBatch,
 ) ([]*region, error) {
 	if request.StandbyRegion == next.HomeRegion {
-		return nil, createError(connect.CodeInvalidArgument, "the standby region must differ from the home region %q", next.HomeRegion)
+		return nil, createError(
+			connect.CodeInvalidArgument,
+			"the standby region must differ from the home region %q",
+			next.HomeRegion,
+		)
 	}
 	if request.StandbyRegion != "" {
 		if _, err := c.findActiveRegion(request.StandbyRegion); err != nil {
@@ -170,8 +180,14 @@ func (c *Coordinator) listCloneStandbyRegions(
 	return regions, nil
 }
 
-// checkCloneSpace requires room for cloneCount copies in the regions of the owner and the standby of next.
-func (c *Coordinator) checkCloneSpace(source *cloneSource, next *wire.GroupRecord, cloneCount int, p *placementBatch) error {
+// checkCloneSpace requires room for cloneCount copies in the regions of the owner and the standby
+// of next.
+func (c *Coordinator) checkCloneSpace(
+	source *cloneSource,
+	next *wire.GroupRecord,
+	cloneCount int,
+	p *placementBatch,
+) error {
 	var dataBytes uint64
 	for _, volume := range source.volumes {
 		usedBytes := source.group.getUsedBytes(volume)
@@ -182,14 +198,22 @@ func (c *Coordinator) checkCloneSpace(source *cloneSource, next *wire.GroupRecor
 	}
 	for _, name := range [...]string{next.Owner.Region, next.Followers[0].Member.Region} {
 		if count := p.CountStorableCopies(name, dataBytes, cloneCount); count < cloneCount {
-			return createError(connect.CodeResourceExhausted, "region %s has room for %d copies of %s, and the request needs %d. %s",
-				name, count, humanize.IBytes(dataBytes), cloneCount, reconciler.SpaceAdvice)
+			return createError(
+				connect.CodeResourceExhausted,
+				"region %s has room for %d copies of %s, and the request needs %d. %s",
+				name,
+				count,
+				humanize.IBytes(dataBytes),
+				cloneCount,
+				reconciler.SpaceAdvice,
+			)
 		}
 	}
 	return nil
 }
 
-// addClonedVolumes completes next, the clone called name, and returns the transaction that reserves its names.
+// addClonedVolumes completes next, the clone called name, and returns the transaction that reserves
+// its names.
 func (c *Coordinator) addClonedVolumes(
 	request *epochvolv1.CreateVolumesRequest, source *cloneSource, next *wire.GroupRecord, name string, tag uint64,
 ) (transaction quorum.Transaction, err error) {
@@ -198,7 +222,11 @@ func (c *Coordinator) addClonedVolumes(
 	}
 	if next.Name != "" {
 		if c.findByName(quorum.TableGroupNames, next.Name) != nil {
-			return transaction, createError(connect.CodeAlreadyExists, "group %q already exists, and a clone begins a new one", next.Name)
+			return transaction, createError(
+				connect.CodeAlreadyExists,
+				"group %q already exists, and a clone begins a new one",
+				next.Name,
+			)
 		}
 		if transaction, err = c.reserveGroupName(next, tag); err != nil {
 			return transaction, err

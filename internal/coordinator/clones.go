@@ -10,8 +10,9 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// A pending clone serves no client. The planner completes it once the loss of a node or a region would
-// not lose its data, and deletes it if a failure blocks it before that. It then spreads its replicas.
+// A pending clone serves no client. The planner completes it once the loss of a node or a region
+// would not lose its data, and deletes it if a failure blocks it before that. It then spreads its
+// replicas.
 
 // A snapshot for clones outlives the last attempt of its request by cloneSnapshotLifetime.
 const cloneSnapshotLifetime = 30 * time.Second
@@ -19,7 +20,8 @@ const cloneSnapshotLifetime = 30 * time.Second
 // planClone requires a status of the record's version, and follows planRemotePrefix.
 func (c *Coordinator) planClone(g *group, status *wire.GroupStatus, edit *recordEdit, p *placementBatch) {
 	c.planCloneSnapshots(g, edit, p.now)
-	if edit.record.PendingClone != nil && edit.record.IsRemotePrefixWhole && c.areCloneReplicasReady(g.record, status, p.now) {
+	if edit.record.PendingClone != nil && edit.record.IsRemotePrefixWhole &&
+		c.areCloneReplicasReady(g.record, status, p.now) {
 		edit.editRecord().PendingClone = nil
 	}
 	for edit.record.PendingClone == nil && edit.record.SpreadStep != wire.SpreadStep_SPREAD_STEP_NONE {
@@ -29,19 +31,26 @@ func (c *Coordinator) planClone(g *group, status *wire.GroupStatus, edit *record
 	}
 }
 
-// areCloneReplicasReady reports whether the owner's base is durable, as it is with the record. The mirror
-// and the full witness must have caught up, unless they cannot.
-func (c *Coordinator) areCloneReplicasReady(record *wire.GroupRecord, status *wire.GroupStatus, now time.Duration) bool {
+// areCloneReplicasReady reports whether the owner's base is durable, as it is with the record. The
+// mirror and the full witness must have caught up, unless they cannot.
+func (c *Coordinator) areCloneReplicasReady(
+	record *wire.GroupRecord,
+	status *wire.GroupStatus,
+	now time.Duration,
+) bool {
 	isUp := func(follower *wire.Follower) bool { return c.findStore(follower.GetMember()).isUp(now) }
 	awaitsMirror := isUp(record.FindCountedFollower(wire.Role_ROLE_MIRROR)) && !status.IsMirrorSynchronized
-	awaitsWitness := isUp(record.FindFullWitness()) && !status.IsWitnessComplete && !status.WitnessBackfill.GetIsOutOfSpace()
+	awaitsWitness := isUp(record.FindFullWitness()) && !status.IsWitnessComplete &&
+		!status.WitnessBackfill.GetIsOutOfSpace()
 	return c.hasStored(c.findStore(record.Owner), record.Revision) && !awaitsMirror && !awaitsWitness
 }
 
-// planCloneAbandonment returns the record that deletes a pending clone whose recovery is blocked, or nil.
+// planCloneAbandonment returns the record that deletes a pending clone whose recovery is blocked,
+// or nil.
 func (c *Coordinator) planCloneAbandonment(g *group, cause recoveryCause) *wire.GroupRecord {
 	isKept := func(volume *wire.VolumeRecord) bool { return !volume.IsDeleting() }
-	if g.record.PendingClone == nil || cause == causeNone || g.blockedEpoch != g.record.Epoch || !slices.ContainsFunc(g.record.Volumes, isKept) {
+	if g.record.PendingClone == nil || cause == causeNone || g.blockedEpoch != g.record.Epoch ||
+		!slices.ContainsFunc(g.record.Volumes, isKept) {
 		return nil
 	}
 	c.logger.Warn("a failure has blocked a clone that was never served, so it is deleted",
@@ -65,7 +74,8 @@ func (p *placementBatch) advanceSpreadStep(edit *recordEdit) bool {
 		edit.editRecord().SpreadStep = wire.SpreadStep_SPREAD_STEP_NONE
 		return true
 	}
-	decision, name := placement.SpreadStay, ""
+	var decision placement.SpreadDecision
+	var name string
 	switch record.SpreadStep {
 	case wire.SpreadStep_SPREAD_STEP_OWNER:
 		decision, name = p.DecideOwnerSpread(record)
@@ -122,7 +132,8 @@ func (c *Coordinator) planCloneSnapshots(g *group, edit *recordEdit, now time.Du
 // hasPendingClone relies on hasCloneWork, which keeps each pending clone active.
 func (c *Coordinator) hasPendingClone(groupID, snapshotID uint64) bool {
 	for _, g := range c.activeGroups {
-		if clone := g.record.PendingClone; clone.GetSourceGroupId() == groupID && clone.SnapshotId == snapshotID && !g.isDeleted {
+		if clone := g.record.PendingClone; clone.GetSourceGroupId() == groupID && clone.SnapshotId == snapshotID &&
+			!g.isDeleted {
 			return true
 		}
 	}
@@ -131,5 +142,6 @@ func (c *Coordinator) hasPendingClone(groupID, snapshotID uint64) bool {
 
 // hasCloneWork reports whether planClone may change record without an event.
 func hasCloneWork(record *wire.GroupRecord) bool {
-	return record.PendingClone != nil || record.SpreadStep != wire.SpreadStep_SPREAD_STEP_NONE || countSnapshots(record, true) > 0
+	return record.PendingClone != nil || record.SpreadStep != wire.SpreadStep_SPREAD_STEP_NONE ||
+		countSnapshots(record, true) > 0
 }

@@ -7,12 +7,13 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// Sequence 1 of a clone writes a snapshot of its source. A node that holds that snapshot attaches it as
-// the base of its replica, which is then complete at once. Any other follower has an ordinary hole.
-// The store keeps the base until transfer/base_fill.go has copied it, whatever happens to the source.
+// Sequence 1 of a clone writes a snapshot of its source. A node that holds that snapshot attaches
+// it as the base of its replica, which is then complete at once. Any other follower has an ordinary
+// hole. The store keeps the base until transfer/base_fill.go has copied it, whatever happens to the
+// source.
 
-// attachBase gives a replica that lacks sequence 1 of a pending clone its base, if the node has that.
-// It reports whether it has. The caller must reconcile the holes.
+// attachBase gives a replica that lacks sequence 1 of a pending clone its base, if the node has
+// that. It reports whether it has. The caller must reconcile the holes.
 func (g *group) attachBase() bool {
 	e, record := g.engine, g.metadata.Record
 	if !g.needsBase() {
@@ -52,7 +53,8 @@ func (g *group) attachBase() bool {
 	return true
 }
 
-// needsBase reports whether the replica is to hold a full copy of a pending clone, and lacks its first sequence.
+// needsBase reports whether the replica is to hold a full copy of a pending clone, and lacks its
+// first sequence.
 func (g *group) needsBase() bool {
 	record := g.metadata.Record
 	if record.GetPendingClone() == nil || g.metadata.OptionalCopy != nil {
@@ -62,7 +64,8 @@ func (g *group) needsBase() bool {
 	return (isOwner || g.holdsRemoteCopy() || g.holdsMirrorCopy()) && g.getCompleteEnd() < store.BaseSequence
 }
 
-// holdsCloneBase reports whether the replica, which may be nil, has every block of the snapshot of clone.
+// holdsCloneBase reports whether the replica, which may be nil, has every block of the snapshot of
+// clone.
 func (g *group) holdsCloneBase(clone *wire.PendingClone) bool {
 	switch sequence := store.Sequence(clone.SnapshotSequence); {
 	case g == nil || g.metadata.Record == nil || g.metadata.UndoneDeletions != nil:
@@ -103,8 +106,8 @@ func sortClonesFirst(records []*wire.GroupRecord) []*wire.GroupRecord {
 	return append(clones, others...)
 }
 
-// addBaseBytes raises the size of each volume to that of its base, and returns the sum of all sizes.
-// It runs outside the loop.
+// addBaseBytes raises the size of each volume to that of its base, and returns the sum of all
+// sizes. It runs outside the loop.
 func (e *Engine) addBaseBytes(id store.GroupID, volumeBytes map[store.VolumeID]uint64) (totalBytes uint64, err error) {
 	baseBytes, err := e.store.EstimateBaseVolumeBytes(id)
 	for volume, sizeBytes := range baseBytes {

@@ -9,7 +9,9 @@ import (
 )
 
 func TestOnlyAnExactSnapshotIsACloneBase(t *testing.T) {
-	replicaStore, err := store.OpenStore(store.Options{Filesystem: vfs.NewMemory(), Directory: "/store", CapacityBytes: 64 << 20})
+	replicaStore, err := store.OpenStore(
+		store.Options{Filesystem: vfs.NewMemory(), Directory: "/store", CapacityBytes: 64 << 20},
+	)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -27,7 +29,11 @@ func TestOnlyAnExactSnapshotIsACloneBase(t *testing.T) {
 		},
 	} {
 		source := &group{engine: engine, id: 1, metadata: &wire.ReplicaMetadata{
-			Record: &wire.GroupRecord{Epoch: 3}, CopiedRecordVersion: 8, Pins: []*wire.SnapshotPin{{SnapshotId: 5, Sequence: 1}},
+			Record: &wire.GroupRecord{
+				Epoch: 3,
+			},
+			CopiedRecordVersion: 8,
+			Pins:                []*wire.SnapshotPin{{SnapshotId: 5, Sequence: 1}},
 		}}
 		clone := &wire.PendingClone{SourceEpoch: 3, SourceVersion: 8, SnapshotId: 5, SnapshotSequence: 1}
 		editState(source.metadata, clone)

@@ -10,8 +10,8 @@ import (
 // for a block without a version of its own. The caller copies the base with ScanVersions and
 // InsertVersions, and then calls ReleaseBase.
 //
-// Until then the store keeps the source's state through every mutation of the source (base_trees.go).
-// base_reads.go has the fallback.
+// Until then the store keeps the source's state through every mutation of the source
+// (base_trees.go). base_reads.go has the fallback.
 
 // BaseSequence is the sequence of each block of a base.
 const BaseSequence Sequence = 1
@@ -63,7 +63,8 @@ func (s *Store) IsBaseSource(group GroupID) bool {
 // hasBase accepts a nil replica.
 func (r *replica) hasBase() bool { return r != nil && r.baseSources != nil }
 
-// checkBaseSource returns an error unless source, which may be nil, holds the state that m attaches.
+// checkBaseSource returns an error unless source, which may be nil, holds the state that m
+// attaches.
 func checkBaseSource(source *replica, m *mutation) error {
 	isHeld := source != nil && source.group != m.group && slices.Contains(source.pins, m.sequence) &&
 		m.sequence > 0 && m.sequence <= min(source.horizon, source.ranges[0].End) && source.unpinnedThrough == 0

@@ -38,8 +38,8 @@ func (w *blockWindow) mergeBase(view *replicaView, at Sequence) error {
 	return nil
 }
 
-// listLayerVersions returns the visible versions of layer, with its zeroed runs, from blocks.Start up to
-// the returned end. It stops after maxCount versions.
+// listLayerVersions returns the visible versions of layer, with its zeroed runs, from blocks.Start
+// up to the returned end. It stops after maxCount versions.
 func listLayerVersions(
 	reader *index.Reader, layer baseLayer, blocks index.Range, maxCount int,
 ) (visible []index.Version, end uint64, err error) {
@@ -119,7 +119,8 @@ func listBlocksWithBase(view *replicaView, q visibleQuery, layers []baseLayer) (
 	return visible, end, nil
 }
 
-// listScannedVolumes returns the sorted volumes from v.cursor on that can have a version in the scan.
+// listScannedVolumes returns the sorted volumes from v.cursor on that can have a version in the
+// scan.
 func (v *versionScan) listScannedVolumes(r *replica) (volumes []VolumeID) {
 	if r == nil || v.sequences.Start >= v.sequences.End {
 		return nil
@@ -134,8 +135,9 @@ func (v *versionScan) listScannedVolumes(r *replica) (volumes []VolumeID) {
 	return slices.DeleteFunc(slices.Compact(volumes), func(volume VolumeID) bool { return volume < v.cursor.Volume })
 }
 
-// scanWithBase performs walk for a volume with layers. The scan returns what it would after the copy of
-// the base: each block of the base, unless the replica has overwritten it and no pin retains it.
+// scanWithBase performs walk for a volume with layers. The scan returns what it would after the
+// copy of the base: each block of the base, unless the replica has overwritten it and no pin
+// retains it.
 func (v *versionScan) scanWithBase(view *replicaView, layers []baseLayer, walk *index.Walk) error {
 	if v.remainingBytes <= 0 {
 		return nil

@@ -15,7 +15,8 @@ import (
 
 const baseTestBlockCount = 60
 
-// blockState is the value that makeData repeats in a block, and the sequence that wrote it. Value 0 means zeros.
+// blockState is the value that makeData repeats in a block, and the sequence that wrote it. Value 0
+// means zeros.
 type blockState struct {
 	value    uint64
 	sequence Sequence
@@ -187,7 +188,10 @@ func (h *baseHistory) checkState(group GroupID, at Sequence, content volumeConte
 		runs, err := h.store.GetAllocation(group, 1, uint64(block), baseTestBlockCount, at)
 		requireNoError(h, err)
 		last := min(block+int(runs[0].BlockCount), baseTestBlockCount)
-		if slices.ContainsFunc(content[block:last], func(other blockState) bool { return runs[0].HasData != (other.value != 0) }) {
+		if slices.ContainsFunc(
+			content[block:last],
+			func(other blockState) bool { return runs[0].HasData != (other.value != 0) },
+		) {
 			h.Fatalf("group=%d at=%d block=%d has runs=%v, and the content is %v", group, at, block, runs, content)
 		}
 		if state.value != 0 {
@@ -209,7 +213,12 @@ func (h *baseHistory) checkScan(group GroupID, end Sequence, states map[Sequence
 	for cursor, isDone := (Cursor{}), false; !isDone; {
 		var versions []Version
 		var err error
-		versions, cursor, isDone, err = h.store.ScanVersions(group, Range{End: end}, cursor, 1+h.random.IntN(20*BlockSizeBytes))
+		versions, cursor, isDone, err = h.store.ScanVersions(
+			group,
+			Range{End: end},
+			cursor,
+			1+h.random.IntN(20*BlockSizeBytes),
+		)
 		requireNoError(h, err)
 		scanned = append(scanned, versions...)
 	}
@@ -299,7 +308,17 @@ func TestCorruptBaseBlockIsRepairedInTheClone(t *testing.T) {
 		t.Fatalf("the read gives %v, expected %v", err, &expected)
 	}
 	data := getBlockData(record.Data, 3)
-	s.RepairBlock(1, Version{Volume: 1, Block: 3, BlockCount: 1, Sequence: BaseSequence, Data: data, Checksums: record.Checksums[3:4]})
+	s.RepairBlock(
+		1,
+		Version{
+			Volume:     1,
+			Block:      3,
+			BlockCount: 1,
+			Sequence:   BaseSequence,
+			Data:       data,
+			Checksums:  record.Checksums[3:4],
+		},
+	)
 	requireBlocks(t, s, 0, record.Data)
 	for _, block := range []int{3, 4} {
 		version, err := s.ReadVersion(1, 1, uint64(block), BaseSequence)

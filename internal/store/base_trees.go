@@ -76,7 +76,13 @@ func (s *Store) releaseLayer(layer baseLayer) {
 	}
 	if holderIndex := slices.Index(trees.detached[key], holder); holderIndex >= 0 && trees.layerPins[t] == nil {
 		s.index.DeleteTree(t)
-		if trees.detached[key] = slices.Delete(trees.detached[key], holderIndex, holderIndex+1); len(trees.detached[key]) == 0 {
+		if trees.detached[key] = slices.Delete(
+			trees.detached[key],
+			holderIndex,
+			holderIndex+1,
+		); len(
+			trees.detached[key],
+		) == 0 {
 			delete(trees.detached, key)
 		}
 		return
@@ -134,7 +140,8 @@ func (s *Store) listDetachedHolders() (holders []*replica) {
 	return holders
 }
 
-// iterateTrees yields each tree that can refer to a block or a page of the volume, except deleted ones.
+// iterateTrees yields each tree that can refer to a block or a page of the volume, except deleted
+// ones.
 func (s *Store) iterateTrees(group GroupID, volume VolumeID, yield func(*index.Tree)) {
 	if t := s.applied.replicas[group].findTree(volume); t != nil {
 		yield(t)
@@ -160,10 +167,10 @@ func (s *Store) computeAppliedPins(r *replica) []Sequence {
 	return slices.Compact(pins)
 }
 
-// appendManifestBases appends nothing if no replica has a base. Otherwise it encodes the list of the
-// detached trees, and for each replica its sources and its layers, each with the length first. A
-// source is its group and sequence. A layer is its group, volume and sequence, and then 0, or 1 plus
-// the index of its tree in the list.
+// appendManifestBases appends nothing if no replica has a base. Otherwise it encodes the list of
+// the detached trees, and for each replica its sources and its layers, each with the length first.
+// A source is its group and sequence. A layer is its group, volume and sequence, and then 0, or 1
+// plus the index of its tree in the list.
 func appendManifestBases(buffer []byte, replicas []*replica, detachedTrees []*index.Tree) []byte {
 	if !slices.ContainsFunc(replicas, (*replica).hasBase) {
 		return buffer

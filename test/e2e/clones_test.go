@@ -39,14 +39,19 @@ func TestCloneIsIndependentOfItsSource(t *testing.T) {
 	c := startRaceCheckedCluster(t)
 	content := make([]byte, 32*mebibyte)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
-	source := c.dialExport(c.createVolume("db", "1GiB", "east", "--standby", "west", "--tenant", "acme", "--mode", "sync"))
+	source := c.dialExport(
+		c.createVolume("db", "1GiB", "east", "--standby", "west", "--tenant", "acme", "--mode", "sync"),
+	)
 	requireSuccess(t, source.WriteData(t.Context(), content, 0))
 
 	startTime := time.Now()
-	clone := c.dialExport(strings.TrimSpace(c.runCommand("volume", "create", "staging", "--from", "db", "--size", "2GiB")))
+	clone := c.dialExport(
+		strings.TrimSpace(c.runCommand("volume", "create", "staging", "--from", "db", "--size", "2GiB")),
+	)
 	reportDuration(t, "the clone", time.Since(startTime), cloneTarget)
 	listed := c.getVolume("staging")
-	if listed.GetTenant() != "acme" || listed.GetMode() != "sync" || listed.GetStandbyRegion() != "west" || listed.GetSizeBytes() != 2<<30 {
+	if listed.GetTenant() != "acme" || listed.GetMode() != "sync" || listed.GetStandbyRegion() != "west" ||
+		listed.GetSizeBytes() != 2<<30 {
 		t.Fatalf("the clone is {%v}, expected the source's settings with 2 GiB", listed)
 	}
 
@@ -73,7 +78,14 @@ func TestCloneIsIndependentOfItsSource(t *testing.T) {
 func TestClonedGroupSurvivesRegionLossUnderLoad(t *testing.T) {
 	c := startCluster(t)
 	load := c.startLoad(loadgen.VolumeSet{
-		Prefix: "db", Group: "orders", Mode: "async", Count: 3, Rate: 500, Region: "east", StandbyRegion: "west", WorkingSetBytes: 16 * mebibyte,
+		Prefix:          "db",
+		Group:           "orders",
+		Mode:            "async",
+		Count:           3,
+		Rate:            500,
+		Region:          "east",
+		StandbyRegion:   "west",
+		WorkingSetBytes: 16 * mebibyte,
 	})
 	load.runFor(2 * time.Second)
 	c.runCommand("snapshot", "create", "orders", "nightly")

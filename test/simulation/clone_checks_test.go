@@ -38,7 +38,8 @@ func (s *simulation) addCloneEntry(e *epochModel) {
 	clone := e.record.PendingClone
 	source := s.findGroup(clone.SourceGroupId)
 	from, snapshot := source.getCurrentEpoch(), source.record.FindSnapshotByID(clone.SnapshotId)
-	if source.isDeleted || snapshot.GetSequence() == 0 || snapshot.Sequence != clone.SnapshotSequence || snapshot.IsDeleting {
+	if source.isDeleted || snapshot.GetSequence() == 0 || snapshot.Sequence != clone.SnapshotSequence ||
+		snapshot.IsDeleting {
 		s.reportFailure("%s clones %v, and its source has the snapshot %v", e, clone, snapshot)
 		return
 	}
@@ -70,7 +71,8 @@ func (s *simulation) observeClone(g *groupModel, previous *wire.GroupRecord) {
 	mayHoldBase := func(follower *wire.Follower) bool {
 		i := s.findNode(follower.Member.Node).instance
 		isUnknown := i == nil || s.isStoreLost(follower.Member)
-		return follower.Member.Region != g.record.Owner.Region && (isUnknown || i.store.GetReplica(g.id).Ranges[0].End > 0)
+		return follower.Member.Region != g.record.Owner.Region &&
+			(isUnknown || i.store.GetReplica(g.id).Ranges[0].End > 0)
 	}
 	if !slices.ContainsFunc(previous.Followers, mayHoldBase) {
 		s.reportFailure("%s is complete, and no other region holds its data", g.name)
@@ -120,15 +122,25 @@ func hasCloneWork(record *wire.GroupRecord) bool {
 		slices.ContainsFunc(record.Snapshots, (*wire.SnapshotRecord).GetIsForClones)
 }
 
-// cloneRandomly clones a volume of g or the whole group, and may then take the source away from the clone's nodes.
+// cloneRandomly clones a volume of g or the whole group, and may then take the source away from the
+// clone's nodes.
 func (s *simulation) cloneRandomly(task *eventloop.Task, g *groupModel, volume string) error {
 	if len(s.groups) >= maxGroupCount+2 {
 		return nil
 	}
 	clone := &epochvolv1.Clone{Names: []string{fmt.Sprintf("c%d", s.random.IntN(6))}, Source: volume}
 	request := &epochvolv1.CreateVolumesRequest{
-		RequestId: s.random.Uint64(), Clone: clone, Mode: chooseItem(s, "", "", "async", "sync"),
-		Region: chooseItem(s, "", "", "", chooseItem(s, regionNames...)), StandbyRegion: chooseItem(s, "", "", "", chooseItem(s, regionNames...)),
+		RequestId: s.random.Uint64(),
+		Clone:     clone,
+		Mode:      chooseItem(s, "", "", "async", "sync"),
+		Region: chooseItem(
+			s,
+			"",
+			"",
+			"",
+			chooseItem(s, regionNames...),
+		),
+		StandbyRegion: chooseItem(s, "", "", "", chooseItem(s, regionNames...)),
 	}
 	if g.record.Name != "" && s.hasChance(60) {
 		clone.Source = g.record.Name
@@ -153,7 +165,10 @@ func (s *simulation) cloneRandomly(task *eventloop.Task, g *groupModel, volume s
 			&epochvolv1.UpdateVolumeRequest{Name: volume, LocalCopies: 1, RemoteCopies: 1})
 		return err
 	case 2:
-		return s.moveVolumes(task, &epochvolv1.MoveVolumesRequest{Names: []string{volume}, TargetRegion: chooseItem(s, regionNames...)})
+		return s.moveVolumes(
+			task,
+			&epochvolv1.MoveVolumesRequest{Names: []string{volume}, TargetRegion: chooseItem(s, regionNames...)},
+		)
 	}
 	return nil
 }
@@ -194,8 +209,13 @@ func (s *simulation) runCloneScript(task *eventloop.Task) {
 }
 
 var requiredClonePaths = []string{
-	"clone created", "clone completed", "base of a written clone", "base after a change of epoch", "base of a deleted snapshot",
-	"base of a discarded replica", "base on the owner of a failover",
+	"clone created",
+	"clone completed",
+	"base of a written clone",
+	"base after a change of epoch",
+	"base of a deleted snapshot",
+	"base of a discarded replica",
+	"base on the owner of a failover",
 }
 
 func TestRandomFaultsWithClones(t *testing.T) {
@@ -210,7 +230,16 @@ func TestRandomFaultsWithClones(t *testing.T) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				s := newSimulation(seed, getTraceWriter())
-				s.backfillRate, s.maxWriteBlockCount = chooseItem[uint64](s, 16<<10, 16<<10, 48<<10, 256<<20), max(s.maxWriteBlockCount, 4)
+				s.backfillRate, s.maxWriteBlockCount = chooseItem[uint64](
+					s,
+					16<<10,
+					16<<10,
+					48<<10,
+					256<<20,
+				), max(
+					s.maxWriteBlockCount,
+					4,
+				)
 				if seed%3 == 0 {
 					s.leafVersionCount = 4
 				}

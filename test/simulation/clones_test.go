@@ -25,12 +25,21 @@ func (c *scenario) prepareSlowFills() {
 		c.task.SleepFor(2 * time.Second)
 		c.waitUntilRepaired()
 	}
-	c.owner, c.standby, c.witness = c.findNode(c.group.record.Owner.Node), c.findFollower(wire.Role_ROLE_STANDBY), c.findFollower(wire.Role_ROLE_WITNESS)
+	c.owner, c.standby, c.witness = c.findNode(
+		c.group.record.Owner.Node,
+	), c.findFollower(
+		wire.Role_ROLE_STANDBY,
+	), c.findFollower(
+		wire.Role_ROLE_WITNESS,
+	)
 	c.connectToOwner()
 }
 
 func (c *scenario) newCloneRequest(names ...string) *epochvolv1.CreateVolumesRequest {
-	return &epochvolv1.CreateVolumesRequest{RequestId: c.random.Uint64(), Clone: &epochvolv1.Clone{Names: names, Source: "first"}}
+	return &epochvolv1.CreateVolumesRequest{
+		RequestId: c.random.Uint64(),
+		Clone:     &epochvolv1.Clone{Names: names, Source: "first"},
+	}
 }
 
 // startClone returns once the quorum has the last clone of request.
@@ -67,10 +76,17 @@ func TestCloneIsProtectedWithoutACopy(t *testing.T) {
 				startTime := c.now
 				clone := c.createClone(c.newCloneRequest("copy"))
 				c.requireUsable(clone)
-				response, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).ListVolumes, &epochvolv1.ListVolumesRequest{Names: []string{"copy"}})
+				response, err := callAdmin(
+					c.simulation,
+					c.task,
+					(*coordinator.Coordinator).ListVolumes,
+					&epochvolv1.ListVolumesRequest{Names: []string{"copy"}},
+				)
 				c.requireSuccess(err)
 				listed := response.Volumes[0]
-				if c.now-startTime > 5*time.Second || listed.Protection != "protected" || !listed.IsMirrorComplete || listed.BackfilledBytes != 0 || listed.Mode != mode {
+				if c.now-startTime > 5*time.Second || listed.Protection != "protected" || !listed.IsMirrorComplete ||
+					listed.BackfilledBytes != 0 ||
+					listed.Mode != mode {
 					c.reportFailure("after %s the clone is %v", c.now-startTime, listed)
 				}
 				for _, follower := range clone.record.Followers {
@@ -118,7 +134,10 @@ func TestMirrorOfCloneOutlivesTheSourcesMirrorCopy(t *testing.T) {
 		c.prepareSlowFills()
 		mirror, clone := c.findFollower(wire.Role_ROLE_MIRROR), c.createClone(c.newCloneRequest("copy"))
 		c.updateVolume(&epochvolv1.UpdateVolumeRequest{LocalCopies: 1})
-		c.waitUntilTrue("the source's mirror has no copy", func() bool { return mirror.instance.getReplica(c.group).Ranges[0].End == 0 })
+		c.waitUntilTrue(
+			"the source's mirror has no copy",
+			func() bool { return mirror.instance.getReplica(c.group).Ranges[0].End == 0 },
+		)
 		c.owner.cutPower()
 		c.beginOutage(c.owner, untilEnd)
 		c.waitUntilTrue("the mirror owns the clone", func() bool { return clone.record.Owner.Node == mirror.name })
@@ -153,7 +172,8 @@ func TestCloneInAnotherRegionIsCopied(t *testing.T) {
 		c.deleteVolume("first")
 		c.waitUntilTrue("the clone has its regions", func() bool {
 			standby := clone.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
-			return clone.record.Owner.Region == request.Region && standby.GetMember().GetRegion() == request.StandbyRegion
+			return clone.record.Owner.Region == request.Region &&
+				standby.GetMember().GetRegion() == request.StandbyRegion
 		})
 	})
 }
@@ -203,7 +223,10 @@ func TestRebuildDoesNotAbandonServedClone(t *testing.T) {
 		c.cutRegionPower(east, untilEnd)
 		c.network.isCallLost = nil
 		c.rebuildQuorum(c.task)
-		c.waitUntilTrue("the clone has failed over", func() bool { return clone.isDeleted || clone.record.Owner.Node == c.standby.name })
+		c.waitUntilTrue(
+			"the clone has failed over",
+			func() bool { return clone.isDeleted || clone.record.Owner.Node == c.standby.name },
+		)
 		if clone.isDeleted {
 			c.reportFailure("the served clone was deleted")
 		}

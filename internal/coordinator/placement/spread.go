@@ -5,8 +5,8 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// A clone starts on its source's nodes. Each of its roles leaves once if that node has minGainCount more
-// of the role than its share of the region's, so a few clones stay and many spread.
+// A clone starts on its source's nodes. Each of its roles leaves once if that node has minGainCount
+// more of the role than its share of the region's, so a few clones stay and many spread.
 
 // SpreadDecision is what a role of a clone does next.
 type SpreadDecision int
@@ -22,8 +22,8 @@ const (
 	SpreadHandOver
 )
 
-// CountStorableCopies returns how many copies of dataBytes fit on the available nodes of region within
-// capacity.CopyLimit, up to maxCount.
+// CountStorableCopies returns how many copies of dataBytes fit on the available nodes of region
+// within capacity.CopyLimit, up to maxCount.
 func (b *Batch) CountStorableCopies(region string, dataBytes uint64, maxCount int) int {
 	var count float64
 	for _, listed := range b.fleet.regionNodes[region] {
@@ -90,7 +90,8 @@ func (n *candidate) countLeavingOwners() int64 {
 	if n.leavingOwnerCount == nil {
 		n.leavingOwnerCount = new(int64)
 		for _, g := range n.groups {
-			if record := g.record; record.Owner.Node == n.record.Name && (record.PreferredOwner != "" || record.VacatedNode == n.record.Name) {
+			if record := g.record; record.Owner.Node == n.record.Name &&
+				(record.PreferredOwner != "" || record.VacatedNode == n.record.Name) {
 				*n.leavingOwnerCount++
 			}
 		}

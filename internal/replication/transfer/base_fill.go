@@ -40,7 +40,8 @@ func (g *Group) ResumeBaseFill() {
 // MayHaveBase is true while the replica has a base, and until the next AdvanceBackfills.
 func (g *Group) MayHaveBase() bool { return g.baseFill.isListed }
 
-// GetBaseCount returns the number of replicas that had a base at the last AdvanceBackfills or since.
+// GetBaseCount returns the number of replicas that had a base at the last AdvanceBackfills or
+// since.
 func (m *Manager) GetBaseCount() int { return len(m.baseFills.groups) }
 
 func (m *Manager) advanceBaseFills() {
@@ -95,7 +96,9 @@ func (g *Group) fillBase(task *eventloop.Task) error {
 			return g.readBaseChunk(task, cursor, class)
 		}
 		err = g.scanHole(task, progress, readChunk, func(result *Result) {
-			reservation.LimitBytes(reservation.GetRemainingBytes() - min(reservation.GetRemainingBytes(), uint64(result.DataBytes)))
+			reservation.LimitBytes(
+				reservation.GetRemainingBytes() - min(reservation.GetRemainingBytes(), uint64(result.DataBytes)),
+			)
 			g.replica.SaveMetadata()
 		})
 		if err != nil {
@@ -112,7 +115,11 @@ func (g *Group) fillBase(task *eventloop.Task) error {
 	return nil
 }
 
-func (g *Group) reserveBaseSpace(task *eventloop.Task, progress *wire.Hole, class capacity.Class) (*capacity.Reservation, error) {
+func (g *Group) reserveBaseSpace(
+	task *eventloop.Task,
+	progress *wire.Hole,
+	class capacity.Class,
+) (*capacity.Reservation, error) {
 	m, changeCount := g.manager, g.getChangeCount()
 	var baseBytes uint64
 	var err error
@@ -148,7 +155,12 @@ func (g *Group) readBaseChunk(task *eventloop.Task, cursor store.Cursor, class c
 	result := &Result{SourceReply: &wire.SourceReply{}}
 	var next store.Cursor
 	err := g.ReadForCopy(task, func() (err error) {
-		result.DecodedVersions, next, result.IsDone, err = m.store.ScanVersions(g.id, store.Range{End: store.BaseSequence}, cursor, maxBytes)
+		result.DecodedVersions, next, result.IsDone, err = m.store.ScanVersions(
+			g.id,
+			store.Range{End: store.BaseSequence},
+			cursor,
+			maxBytes,
+		)
 		return err
 	})
 	if err != nil {
@@ -167,7 +179,8 @@ func (g *Group) readBaseChunk(task *eventloop.Task, cursor store.Cursor, class c
 
 // noteRecordVersion follows each reply of a source, before the replica stores its data.
 func (g *Group) noteRecordVersion(result *Result) {
-	if metadata := g.replica.GetMetadata(); metadata.Record != nil && result.RecordVersion > metadata.CopiedRecordVersion {
+	if metadata := g.replica.GetMetadata(); metadata.Record != nil &&
+		result.RecordVersion > metadata.CopiedRecordVersion {
 		metadata.CopiedRecordVersion = result.RecordVersion
 		g.replica.SaveMetadata()
 	}
