@@ -2203,7 +2203,7 @@ type SourceReply struct {
 	Extents     []*VersionExtent `protobuf:"bytes,270,rep,name=extents,proto3" json:"extents,omitempty"`
 	// Where the scan of a request with chunk_index has started. Absent in an earlier release.
 	ChunkStart *ScanCursor `protobuf:"bytes,370,opt,name=chunk_start,json=chunkStart,proto3" json:"chunk_start,omitempty"`
-	// For a scan: the version of the source's record, or its copied_record_version if that is higher.
+	// For a scan or records: the version of the source's record, or its copied_record_version if that is higher.
 	RecordVersion uint64 `protobuf:"varint,400,opt,name=record_version,json=recordVersion,proto3" json:"record_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
