@@ -53,4 +53,11 @@ The simulation found these in the first 7,000 seeds with clones.
 
 [The manual](../docs/clones.md#speed) has the times. Up to one second passes in the polls and commits of the snapshot, the record and its completion, whatever the size. The fills of 2.5 GiB ran at about 570 MB/s on each of two nodes.
 
-Not measured: client latency during a fill, and a source of more than 2.5 GiB.
+A fill slows the clone's client. fio ran 500 random 4 KiB reads and 500 writes a second for 3 s on a clone of 1 GiB, during its fill and after it, three times each. The whole cluster shared three cores and one disk, so both fills used that disk.
+
+| Median and 99th percentile | During the fill | Afterwards |
+|---|---|---|
+| Read | 0.7 to 0.8 ms, 2.5 to 4.0 ms | 0.4 to 0.5 ms, 1.5 to 2.5 ms |
+| Write | 3.2 to 5.1 ms, 7.2 to 16 ms | 0.9 to 1.1 ms, 3.2 to 4.6 ms |
+
+Not measured: a source of more than 2.5 GiB.
