@@ -22,7 +22,7 @@ var fixtureScrubProgress = ScrubProgress{StartUnixNanoseconds: 1e18, ReadBytes: 
 func getFixturePath(version int) string { return fmt.Sprintf("testdata/format-%d.zip", version) }
 
 // writeFixture saves a killed store with receipts, snapshots, zeroed blocks, reused slots, buffered
-// updates, an archive, metadata, a scrub's progress, a log to replay and a frame copy.
+// updates, an archive, metadata, a scrub's progress, bases, a log to replay and a frame copy.
 func writeFixture(t *testing.T) {
 	directory, random := t.TempDir(), rand.New(rand.NewPCG(1, 1))
 	s := openStore(t, Options{Filesystem: vfs.NewOS(), Directory: directory, CapacityBytes: fixtureCapacityBytes})
@@ -48,11 +48,13 @@ func writeFixture(t *testing.T) {
 	}
 	s.CutReplica(1, getEnd(s, 1)-4, 7)
 	s.SetMetadata(1, []byte("metadata"))
+	writeFixtureClones(t, s, 2)
 	commitStore(t, s)
 	requireNoError(t, errors.Join(s.runMaintenance(s.writeCheckpoint), s.SaveScrubProgress(fixtureScrubProgress)))
 	if s.index.GetCounts().UpdateCount == 0 {
 		t.Fatal("the checkpoint has no buffered update")
 	}
+	writeFixtureClones(t, s, 6)
 	foldRecord(s, KindWrite, 50, 2)
 	for kind := KindZeroRedundant; kind <= MaxRecordKind; kind++ {
 		offset := uint64(kind)<<20 + 512
@@ -60,7 +62,7 @@ func writeFixture(t *testing.T) {
 	}
 	appendRecord(s, 1, KindWrite, 5, 3)
 	commitStore(t, s)
-	for range 2 {
+	for range 3 { // The first two commits in a new segment get a mark instead of a frame copy.
 		appendRecord(s, 1, KindWrite, 9, 1)
 		requireNoError(t, <-startCommit(t, s))
 	}
@@ -71,6 +73,25 @@ func writeFixture(t *testing.T) {
 	requireNoError(t, err)
 	writer := zip.NewWriter(file)
 	requireNoError(t, errors.Join(writer.AddFS(os.DirFS(directory)), writer.Close(), file.Close(), s.Close()))
+}
+
+// writeFixtureClones uses four groups from source: a deleted source, its written clone, a clone of that
+// clone, and a clone whose base is released.
+func writeFixtureClones(t *testing.T, s *Store, source GroupID) {
+	attachClone := func(group, source GroupID) {
+		s.SetPins(source, append(s.GetReplica(source).Pins, getEnd(s, source)))
+		s.SetHorizon(source, getEnd(s, source))
+		requireNoError(t, s.AttachBase(group, source, getEnd(s, source), []VolumeID{1}))
+		appendRecord(s, group, KindWrite, uint64(group), 1)
+		commitStore(t, s)
+	}
+	appendRecord(s, source, KindWrite, 0, 20)
+	attachClone(source+1, source)
+	attachClone(source+2, source+1)
+	attachClone(source+3, source)
+	s.ReleaseBase(source + 3)
+	s.DeleteReplica(source)
+	commitStore(t, s)
 }
 
 // The fixture of a released version is never changed.
@@ -90,6 +111,11 @@ func checkFixture(t *testing.T, version int) {
 	s := openStore(t, Options{Filesystem: filesystem, Directory: testDirectory, CapacityBytes: fixtureCapacityBytes})
 	if actual := describeStore(t, s); actual != expected {
 		t.Fatalf("the store has:\n%s\nexpected:\n%s", actual, expected)
+	}
+	for group, expected := range map[GroupID]bool{3: true, 4: true, 5: false, 7: true, 8: true, 9: false} {
+		if actual := s.HasBase(group); version >= 4 && actual != expected {
+			t.Errorf("HasBase(%d) is %t, expected %t", group, actual, expected)
+		}
 	}
 	checkAccounting(t, s)
 	requireReceipts(t, s, 1, 1, 2, 3)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/config"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -43,9 +44,11 @@ func (c *testCluster) writeThroughDevice(name string, value byte) {
 
 // writeFixture stores every kind of record: plain, grouped, resized and recreated volumes, a snapshot, zeroed
 // and partial blocks, a complete report with its lost write, an open report, a witness's range, receipts, a checkpoint
-// and a log after it, and what checkVersion2Records lists.
+// and a log after it, an unfilled clone, and what checkVersion2Records lists.
 func writeFixture(t *testing.T, path string) {
 	c, dataDirectory := startFixtureCluster(t)
+	c.config.Replication.BackfillRate = 512 * config.KiB // For writeUnfilledClone.
+	requireSuccess(t, c.config.SaveFile(c.configPath))
 	c.runLocal("bootstrap", c.listControllerNames()...)
 	c.bringUp()
 	c.createVolume("recreated", "1MiB", "north")
@@ -78,10 +81,29 @@ func writeFixture(t *testing.T, path string) {
 	c.runOnVolume("recreated", "write -P 9 0 1M")
 	c.writeThroughDevice("recreated", 9)
 	c.writeVersion2Records()
+	c.writeUnfilledClone()
 	c.runLocal("kill", "east")
 	c.runLocal("kill", "north")
 	// Without their markers, the copies of the killed stores keep their store IDs.
 	executeProgram(nil, "tar", "--create", "--xz", "--exclude=run-marker", "--owner=0", "--group=0", "--file", path, "--directory", dataDirectory, ".").requireOutput(t)
+}
+
+// writeUnfilledClone leaves a written clone that reads through to its deleted source for several more seconds.
+func (c *testCluster) writeUnfilledClone() {
+	c.createVolume("source", "8MiB", "north", "--standby", "east")
+	c.runOnVolume("source", "write -P 10 0 8M")
+	c.runCommand("volume", "create", "clone", "--from", "source", "--size", "9MiB", "--mode", "sync", "--remote-copies", "1")
+	c.runOnVolume("clone", "write -P 11 7M 512", "flush")
+	c.runCommand("volume", "delete", "source", "--yes")
+	for _, region := range []string{"east", "north"} {
+		if count := c.sumMetric(region, "epochvol_unfilled_clones"); count != 1 {
+			c.t.Fatalf("region %s has %g unfilled clones, expected 1", region, count)
+		}
+	}
+}
+
+func (c *testCluster) checkClone() {
+	c.runOnVolume("clone", "read -P 10 0 7M", "read -P 11 7M 512", "read -P 10 7340544 1048064", "read -P 0 8M 1M")
 }
 
 func (c *testCluster) createFixtureTenant() {
@@ -166,9 +188,16 @@ func checkFixture(t *testing.T, version int) {
 	for _, v := range runForMessages[epochvolv1.Volume](c, "volume", "list") {
 		descriptions = append(descriptions, fmt.Sprint(v.Name, " ", v.Generation, " ", v.SizeBytes, " ", v.Mode, " ", v.Group, " ", v.Tenant, " ", v.HomeRegion, " ", v.Region))
 	}
-	if expected := []string{
+	expected := []string{
 		"away 2 1048576 sync   west north", "data 2 214748364800 async db  east north", "log 2 1048576 sync db  east north", "recreated 2 1048576 async  acme north north",
-	}; !slices.Equal(descriptions, expected) {
+	}
+	if version >= 4 {
+		expected = slices.Insert(expected, 1, "clone 1 9437184 sync   north north")
+		c.waitUntilClonesFilled("east")
+		c.waitUntilClonesFilled("north")
+		c.checkClone()
+	}
+	if !slices.Equal(descriptions, expected) {
 		t.Errorf("the volumes are\n%s\nexpected\n%s", strings.Join(descriptions, "\n"), strings.Join(expected, "\n"))
 	}
 	c.runOnVolume("data", "read -P 3 0 4k", "read -P 1 4k 60k", "read -P 0 64k 64k", "read -P 1 128k 128k", "read -P 0 256k 768k", "read -P 4 199G 8k")
