@@ -29,8 +29,17 @@ func GenerateID() uint64 {
 }
 
 // CreateVolumes records the volumes; WaitUntilServing waits until they are served.
+// For a clone without SourceGenerations, it looks up the present ones first.
 // A zero request.RequestId is replaced, in a copy of request, with a random value.
 func (c *Client) CreateVolumes(ctx context.Context, request *epochvolv1.CreateVolumesRequest) (*epochvolv1.CreateVolumesResponse, error) {
+	if clone := request.GetClone(); clone != nil && len(clone.SourceGenerations) == 0 {
+		generations, err := c.listSourceGenerations(ctx, clone.Source)
+		if err != nil {
+			return nil, err
+		}
+		request = proto.CloneOf(request)
+		request.Clone.SourceGenerations = generations
+	}
 	return callHedged(ctx, c, adminService.CreateVolumes, assignRequestID(request))
 }
 

@@ -489,3 +489,10 @@ Two models that wrote none of the changes compared these entries with their diff
 `TestRegionLossAtTheDocumentedDiskSize` passed in one full run and failed in the next. With eight copies running at once on one disk, all eight failed: seven with refused overwrites, and one with a copy that waited for space. Four had the spare's promotion for space, and four did not; three of the first four failed a phase earlier than the others. That is a bug of the product, which is not fixed and is a known issue again.
 
 The test is **weaker** until then. Its size, workload and timeouts are the same, but it only logs those two failures. It still requires the writes before the loss, the failover and every volume's data. This change has had no independent review.
+
+## Claims by clones
+
+| Test | Change |
+|---|---|
+| `TestCSIDeletesRestoreOfDeletedSnapshot` | Its claim joins an existing group, since any other is now a clone. Its assertions are the same |
+| The writers of the format 4 fixtures | They add unfilled clones. The store's writer makes a third small commit, so that the last has a frame copy wherever a segment begins |

@@ -49,6 +49,10 @@ The simulation found these in the first 7,000 seeds with clones.
 - **A pending clone can fail over like any group.** If the owner had never received the record, the report blamed a restored disk. Nothing can be lost before the first client, so the clone is deleted instead.
 - **A base arrives with the first record or in a tick.** A later record also attaches it, and that path sent no confirmation. An idle clone then stayed pending.
 
+A test on real processes found one more.
+
+- **A request can take its snapshot again if the first has disappeared.** A lossy failover removes a pending snapshot, and the second one lacked acknowledged writes. No controller remembers a request between attempts, so the client now lists the source first, and sends its IDs and generations. That also keeps a delayed attempt from following a reused name.
+
 ## Measurements
 
 [The manual](../docs/clones.md#speed) has the times. Up to one second passes in the polls and commits of the snapshot, the record and its completion, whatever the size. The fills of 2.5 GiB ran at about 570 MB/s on each of two nodes.

@@ -37,7 +37,13 @@ type cloneSource struct {
 }
 
 func validateCloneRequest(request *epochvolv1.CreateVolumesRequest) error {
-	switch clone := request.Clone; {
+	clone := request.Clone
+	if err := validateOrigin(clone.Origin); clone.Origin != "" && err != nil {
+		return err
+	}
+	switch {
+	case clone.SnapshotId != 0 && clone.Snapshot == "":
+		return createError(connect.CodeInvalidArgument, "the request has snapshot_id=%d and no snapshot", clone.SnapshotId)
 	case len(request.Names) > 0 || request.Restore != nil:
 		return createError(connect.CodeInvalidArgument, "the request has clone, and also names or restore")
 	case request.Group != "" && len(clone.Names) > 1:
@@ -82,7 +88,7 @@ func (c *Coordinator) createClones(
 func (c *Coordinator) applyClones(task *eventloop.Task, request *epochvolv1.CreateVolumesRequest) error {
 	tenant := request.Tenant
 	if source, _ := c.findCloneSource(request); source != nil {
-		tenant = cmp.Or(tenant, source.group.record.Tenant)
+		tenant = cmp.Or(tenant, source.getSettings(request).Tenant)
 	}
 	return c.applyProvisioning(task, request, tenant, func() (provisioningPlan, error) { return c.planClones(request) })
 }
@@ -103,7 +109,8 @@ func (c *Coordinator) findCloneSource(request *epochvolv1.CreateVolumesRequest) 
 			}
 		}
 	} else if source.snapshot = g.record.FindSnapshot(clone.Snapshot); source.snapshot == nil ||
-		source.snapshot.IsDeleting || source.snapshot.IsForClones {
+		source.snapshot.IsDeleting || source.snapshot.IsForClones ||
+		clone.SnapshotId != 0 && source.snapshot.RequestId != clone.SnapshotId {
 		return nil, createError(connect.CodeNotFound, "%s has no snapshot %q", clone.Source, clone.Snapshot)
 	}
 	for _, volume := range selectTargetVolumes(g.record, clone.Source) {
@@ -115,7 +122,37 @@ func (c *Coordinator) findCloneSource(request *epochvolv1.CreateVolumesRequest) 
 		return nil, cmp.Or(checkTargetRestored(g.record, clone.Source), createError(connect.CodeNotFound,
 			"%s is being deleted, or was created after snapshot %q", clone.Source, clone.Snapshot))
 	}
+	if err := source.checkGenerations(clone); err != nil {
+		return nil, err
+	}
 	return source, nil
+}
+
+// checkGenerations returns an error if the source is not the one that the caller has listed. A
+// snapshot that still exists has the same content in every generation.
+func (s *cloneSource) checkGenerations(clone *epochvolv1.Clone) error {
+	isListed := len(clone.SourceGenerations) == 0
+	for _, volume := range s.volumes {
+		generation, hasID := clone.SourceGenerations[formatVolumeID(s.group.record, volume)]
+		if isListed = isListed || hasID; hasID && s.snapshot == nil && volume.Generation != generation {
+			return createError(connect.CodeFailedPrecondition,
+				"a failover may have lost acknowledged writes of %s (generation %d, expected %d): "+
+					"see `epochvol failover show %s`, and repeat the command to clone the present state",
+				volume.Name, volume.Generation, generation, volume.Name)
+		}
+	}
+	if !isListed {
+		return createError(connect.CodeNotFound, "%s was deleted, and another source has its name", clone.Source)
+	}
+	return nil
+}
+
+// getSettings returns the record whose settings apply where request has none.
+func (s *cloneSource) getSettings(request *epochvolv1.CreateVolumesRequest) *wire.GroupRecord {
+	if request.Clone.OmitsSourceSettings {
+		return &wire.GroupRecord{}
+	}
+	return s.group.record
 }
 
 // getSizeBytes returns the size of volume in the snapshot, or 0 if that omits it.

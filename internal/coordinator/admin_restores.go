@@ -13,7 +13,7 @@ import (
 // A volume that a client fills from elsewhere has a restore source until the client reports the copy
 // complete and another region holds it. Until then, only the copying client can reach the content.
 
-var restoreSourcePattern = regexp.MustCompile(`^[[:graph:]]{1,128}$`)
+var originPattern = regexp.MustCompile(`^[[:graph:]]{1,128}$`)
 
 func listCreatedNames(request *epochvolv1.CreateVolumesRequest) []string {
 	if request.Restore != nil {
@@ -27,9 +27,16 @@ func validateRestore(request *epochvolv1.CreateVolumesRequest) error {
 	case request.Restore == nil:
 	case len(request.Names) > 0:
 		return createError(connect.CodeInvalidArgument, "the request has both names and restore")
-	case !restoreSourcePattern.MatchString(request.Restore.Source):
+	default:
+		return validateOrigin(request.Restore.Source)
+	}
+	return nil
+}
+
+func validateOrigin(origin string) error {
+	if !originPattern.MatchString(origin) {
 		return createError(connect.CodeInvalidArgument,
-			"invalid source %.140q: it must be 1 to 128 printable ASCII characters without spaces", request.Restore.Source)
+			"invalid origin %.140q: it must be 1 to 128 printable ASCII characters without spaces", origin)
 	}
 	return nil
 }

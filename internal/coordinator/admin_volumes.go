@@ -194,7 +194,7 @@ func (c *Coordinator) planCreation(
 	for _, name := range names {
 		volume := &wire.VolumeRecord{
 			Id: next.LastVolumeId + 1, Name: name, SizeBytes: request.SizeBytes, IsSynchronous: request.Mode == modeSync,
-			RestoreSource: request.Restore.GetSource(),
+			RestoreSource: request.Restore.GetSource(), Origin: request.Restore.GetSource(),
 		}
 		reservation, err := c.addVolume(request, next, volume, tag)
 		if err != nil {

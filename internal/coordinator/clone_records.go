@@ -62,29 +62,29 @@ func (c *Coordinator) planCloneRecords(
 func (c *Coordinator) createCloneRecord(
 	request *epochvolv1.CreateVolumesRequest, source *cloneSource, p *placementBatch,
 ) (*wire.GroupRecord, error) {
-	from := source.group.record
+	from, settings := source.group.record, source.getSettings(request)
 	owner := c.findStore(from.Owner)
 	home, err := c.findActiveRegion(cmp.Or(request.Region, from.Owner.Region))
 	if err != nil {
 		return nil, err
 	}
 	edit := recordEdit{isChanged: true, record: &wire.GroupRecord{
-		Id: c.generateID(), Tenant: cmp.Or(request.Tenant, from.Tenant),
+		Id: c.generateID(), Tenant: cmp.Or(request.Tenant, settings.Tenant),
 		HomeRegion: home.name, ChosenStandbyRegion: request.StandbyRegion,
 		Epoch: 1, Owner: owner.getMember(), OwnerIncarnation: owner.record.Incarnation,
 		History: []*wire.EpochEntry{{Epoch: 1, Fork: cloneSequence}}, Floor: cloneSequence, IsStandbyUnproven: true,
-		LocalCopies: cmp.Or(request.LocalCopies, from.LocalCopies), RemoteCopies: request.RemoteCopies,
+		LocalCopies: cmp.Or(request.LocalCopies, settings.LocalCopies), RemoteCopies: request.RemoteCopies,
 		PendingClone: c.describeCloneBase(source), SpreadStep: wire.SpreadStep_SPREAD_STEP_MIRROR,
 	}}
 	next := edit.record
 	if next.RemoteCopies == 0 && request.Mode != modeAsync {
-		next.RemoteCopies = from.RemoteCopies
+		next.RemoteCopies = settings.RemoteCopies
 	}
 	if request.Mode == modeSync {
 		c.applySynchronousDefault(next)
 	}
-	if request.StandbyRegion == "" && home.name == from.HomeRegion {
-		next.ChosenStandbyRegion = from.ChosenStandbyRegion
+	if request.StandbyRegion == "" && home.name == settings.HomeRegion {
+		next.ChosenStandbyRegion = settings.ChosenStandbyRegion
 	}
 	if home != owner.region {
 		next.TargetRegion = home.name
@@ -232,10 +232,11 @@ func (c *Coordinator) addClonedVolumes(
 			return transaction, err
 		}
 	}
+	hasSourceMode := request.Mode == "" && !request.Clone.OmitsSourceSettings
 	for _, original := range source.volumes {
 		volume := &wire.VolumeRecord{
 			Id: original.Id, Name: name, SizeBytes: max(request.SizeBytes, source.getSizeBytes(original)),
-			IsSynchronous: request.Mode == modeSync || request.Mode == "" && original.IsSynchronous,
+			IsSynchronous: request.Mode == modeSync || hasSourceMode && original.IsSynchronous, Origin: request.Clone.Origin,
 		}
 		if source.isGroup {
 			volume.Name = name + "-" + original.Name

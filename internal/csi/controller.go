@@ -5,11 +5,13 @@ import (
 	"context"
 	"fmt"
 
+	"connectrpc.com/connect"
 	spec "github.com/container-storage-interface/spec/lib/go/csi"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/client"
@@ -48,6 +50,7 @@ func (*Controller) ControllerGetCapabilities(
 		spec.ControllerServiceCapability_RPC_EXPAND_VOLUME,
 		spec.ControllerServiceCapability_RPC_CREATE_DELETE_SNAPSHOT,
 		spec.ControllerServiceCapability_RPC_LIST_SNAPSHOTS,
+		spec.ControllerServiceCapability_RPC_CLONE_VOLUME,
 		spec.ControllerServiceCapability_RPC_SINGLE_NODE_MULTI_WRITER,
 	} {
 		response.Capabilities = append(response.Capabilities, &spec.ControllerServiceCapability{
@@ -73,8 +76,8 @@ func (c *Controller) CreateVolume(
 	if err != nil {
 		return nil, err
 	}
-	if isRestoring(volume) {
-		if err := c.waitForRestore(ctx, volume); err != nil {
+	if request.VolumeContentSource != nil {
+		if err := c.waitForContent(ctx, volume); err != nil {
 			return nil, err
 		}
 	}
@@ -84,25 +87,27 @@ func (c *Controller) CreateVolume(
 	}}, nil
 }
 
+// createNewVolume also accepts the volume of a concurrent call with the same request.
 func (c *Controller) createNewVolume(
 	ctx context.Context, request *spec.CreateVolumeRequest, creation *epochvolv1.CreateVolumesRequest,
-) (*epochvolv1.Volume, error) {
+) (_ *epochvolv1.Volume, creationErr error) {
 	name := creation.Names[0]
 	if request.VolumeContentSource != nil {
-		source, err := c.getSourceSnapshot(ctx, getSourceHandle(request))
-		if err != nil {
-			return nil, err
-		}
-		if source.SizeBytes > creation.SizeBytes {
-			return nil, status.Errorf(codes.OutOfRange, "snapshot %s has %d bytes, above the requested %d",
-				getSourceHandle(request), source.SizeBytes, creation.SizeBytes)
-		}
-		creation.Names, creation.Restore = nil, &epochvolv1.Restore{Name: name, Source: getSourceHandle(request)}
+		creationErr = c.createFromSource(ctx, request, proto.CloneOf(creation))
+	} else {
+		_, creationErr = c.cluster.CreateVolumes(ctx, creation)
 	}
-	if _, err := c.cluster.CreateVolumes(ctx, creation); err != nil {
-		return nil, err
+	if creationErr != nil && connect.CodeOf(creationErr) != connect.CodeAlreadyExists {
+		return nil, creationErr
 	}
-	return c.cluster.GetVolume(ctx, name)
+	volume, err := c.cluster.GetVolume(ctx, name)
+	if isNotFound(err) {
+		return nil, cmp.Or(creationErr, status.Errorf(codes.Aborted, "volume %s was deleted during its creation", name))
+	}
+	if err == nil && creationErr != nil {
+		err = checkExistingVolume(volume, creation, request)
+	}
+	return volume, err
 }
 
 func (c *Controller) planCreation(
@@ -112,8 +117,8 @@ func (c *Controller) planCreation(
 	if err := cmp.Or(requireField("name", request.GetName()), validateCapabilities(capabilities...)); err != nil {
 		return nil, err
 	}
-	if request.GetVolumeContentSource().GetVolume() != nil {
-		return nil, status.Error(codes.InvalidArgument, "a volume cannot be cloned: restore a snapshot of it")
+	if request.GetVolumeContentSource() != nil && getSourceHandle(request) == "" {
+		return nil, status.Error(codes.InvalidArgument, "volume_content_source has no snapshot_id and no volume_id")
 	}
 	if len(request.GetMutableParameters()) > 0 {
 		return nil, status.Error(codes.InvalidArgument, "mutable_parameters are not supported")
@@ -163,7 +168,7 @@ func checkExistingVolume(
 		isSatisfied bool
 	}{
 		{"size", sizeBytes >= capacity.GetRequiredBytes() && sizeBytes <= cmp.Or(capacity.GetLimitBytes(), sizeBytes)},
-		{"source", !isRestoring(volume) || volume.RestoreSource == getSourceHandle(request)},
+		{"source", volume.Origin == getSourceHandle(request)},
 		{"region", creation.Region == volume.HomeRegion},
 		{"tenant", creation.Tenant == volume.Tenant},
 		{"group", creation.Group == volume.Group},

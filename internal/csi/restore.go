@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	spec "github.com/container-storage-interface/spec/lib/go/csi"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -18,9 +17,10 @@ import (
 	"github.com/epochvol/epochvol/internal/clock"
 )
 
-// A restore creates its volume with the snapshot's handle as restore_source. The cluster refuses every
-// other use of that volume until the copy is complete. If the snapshot is deleted first, the volume is
-// deleted too: Kubernetes has no PersistentVolume for it, and so would never delete it.
+// A restore copies a snapshot into a new volume of an existing group, which a clone cannot join. That
+// volume has the snapshot's handle as restore_source, and the cluster refuses every other use of it
+// until the copy is complete. If the snapshot is deleted first, the volume is deleted too: Kubernetes
+// has no PersistentVolume for it, and so would never delete it.
 
 const (
 	restoreHostName = "epochvol-csi-restore"
@@ -31,23 +31,6 @@ const (
 	// maxCopyChunkCount bounds the chunks in memory, of all restores together.
 	maxCopyChunkCount = 32
 )
-
-func isRestoring(volume *epochvolv1.Volume) bool { return volume.GetRestoreSource() != "" }
-
-func getSourceHandle(request *spec.CreateVolumeRequest) string {
-	return request.GetVolumeContentSource().GetSnapshot().GetSnapshotId()
-}
-
-func (c *Controller) getSourceSnapshot(ctx context.Context, handle string) (*epochvolv1.Snapshot, error) {
-	snapshots, err := c.findSnapshots(ctx, handle)
-	if err != nil {
-		return nil, err
-	}
-	if len(snapshots) == 0 {
-		return nil, status.Errorf(codes.NotFound, "snapshot %q does not exist", handle)
-	}
-	return snapshots[0], nil
-}
 
 // waitForRestore starts the copy unless it is running. The copy outlasts ctx, for the caller's next attempt.
 func (c *Controller) waitForRestore(ctx context.Context, volume *epochvolv1.Volume) error {

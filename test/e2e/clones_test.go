@@ -104,3 +104,12 @@ func TestClonedGroupSurvivesRegionLossUnderLoad(t *testing.T) {
 	}
 	load.stopAndCheck(history.PromiseSnapshot)
 }
+
+func TestCloneFailsIfFailoverLosesAcknowledgedWrites(t *testing.T) {
+	c := startCluster(t)
+	source := c.dialExport(c.createVolume("data", "16MiB", "east", "--group", "db"))
+	c.waitUntilProtected()
+	c.runLocal("partition", "east")
+	writeText(t, source, "only in east")
+	c.tryCommand("volume", "create", "copy", "--from", "db").expectError(t, "may have lost acknowledged writes")
+}

@@ -85,8 +85,8 @@ func TestPartialVolumeIsUnusable(t *testing.T) {
 func TestCSIDeletesRestoreOfDeletedSnapshot(t *testing.T) {
 	c, ctx := startCluster(t), t.Context()
 	admin := c.openClient()
-	controller := csi.NewController(admin, nil)
-	c.createVolume("data", "64MiB", "east")
+	controller := csi.NewController(admin, getOrdersGroup)
+	c.createVolume("data", "64MiB", "east", "--group", "shop.orders") // Only a claim that joins a group is copied.
 	device, err := admin.OpenDevice(ctx, "data")
 	requireSuccess(t, err)
 	content := make([]byte, 48<<20)
@@ -108,13 +108,9 @@ func TestCSIDeletesRestoreOfDeletedSnapshot(t *testing.T) {
 
 	results := make(chan error, 1)
 	go func() {
-		_, err := controller.CreateVolume(ctx, &spec.CreateVolumeRequest{
-			Name: "copying", Parameters: map[string]string{"region": "east", "maxBandwidth": "2MB"},
-			VolumeContentSource: &spec.VolumeContentSource{Type: &spec.VolumeContentSource_Snapshot{
-				Snapshot: &spec.VolumeContentSource_SnapshotSource{SnapshotId: snapshotHandle},
-			}},
-			VolumeCapabilities: []*spec.VolumeCapability{createBlockCapability()},
-		})
+		request := createClaimRequest("copying", 0, createSnapshotSource(snapshotHandle), inOrdersGroup...)
+		request.Parameters["maxBandwidth"] = "2MB"
+		_, err := controller.CreateVolume(ctx, request)
 		results <- err
 	}()
 	waitUntil(t, "the copy has begun", func() error {

@@ -3451,6 +3451,28 @@
     - file: internal/coordinator/recovery.go
       old: "r.record.PendingClone != nil && !r.choice.isLossless"
       new: "false"
+- name: clone-of-later-generation
+  rule: A clone of a live source has every write that was acknowledged before its request
+  test: TestCloneOfLostWritesIsRefused
+  edits:
+    - file: internal/coordinator/admin_clones.go
+      old: "volume.Generation != generation {"
+      new: "volume.Generation < generation {"
+- name: clone-of-reused-name
+  rule: A delayed request does not clone a later volume of the same name
+  test: TestRefusedCloneChangesNothing
+  edits:
+    - file: internal/coordinator/admin_clones.go
+      old: "if !isListed {"
+      new: "if false {"
+- name: claim-crosses-tenants
+  rule: A claim gets no data of another tenant
+  package: ./test/e2e
+  test: TestCSIClonesClaimsAndSnapshots
+  edits:
+    - file: internal/csi/sources.go
+      old: "if source.Tenant != creation.Tenant {"
+      new: "if false {"
 - name: rebuilt-clone-pending
   rule: A rebuild of the quorum leaves no clone pending
   test: TestRebuildDoesNotAbandonServedClone

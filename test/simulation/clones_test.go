@@ -250,6 +250,8 @@ func TestRefusedCloneChangesNothing(t *testing.T) {
 			{func(r *epochvolv1.CreateVolumesRequest) { r.Tenant, r.Clone.Names = "other", manyNames }, connect.CodeResourceExhausted},
 			{func(r *epochvolv1.CreateVolumesRequest) { r.Clone.Source = "absent" }, connect.CodeNotFound},
 			{func(r *epochvolv1.CreateVolumesRequest) { r.Clone.Snapshot = "absent" }, connect.CodeNotFound},
+			{func(r *epochvolv1.CreateVolumesRequest) { r.Clone.SourceGenerations = map[string]uint64{"other": 1} }, connect.CodeNotFound},
+			{func(r *epochvolv1.CreateVolumesRequest) { r.Clone.Origin = "a b" }, connect.CodeInvalidArgument},
 			{func(r *epochvolv1.CreateVolumesRequest) { r.Clone.Names = []string{"first"} }, connect.CodeAlreadyExists},
 			{func(r *epochvolv1.CreateVolumesRequest) { r.SizeBytes = store.BlockSizeBytes }, connect.CodeInvalidArgument},
 			{func(r *epochvolv1.CreateVolumesRequest) { r.StandbyRegion = regionNames[east] }, connect.CodeInvalidArgument},
@@ -263,6 +265,30 @@ func TestRefusedCloneChangesNothing(t *testing.T) {
 		if len(c.groups) != 1 || c.group.record.LastSnapshotId != 0 {
 			c.reportFailure("there are %d groups, and the source is %s", len(c.groups), describeRecord(c.group.record))
 		}
+	})
+}
+
+func TestCloneOfLostWritesIsRefused(t *testing.T) {
+	runScenario(t, 1, 2*time.Second, func(c *scenario) {
+		listed, request := c.getListedVolume(), c.newCloneRequest("copy")
+		request.Clone.SourceGenerations = map[string]uint64{listed.Id: listed.Generation}
+		c.blockRemoteLog()
+		c.writeBlocks(2)
+		c.cutRegionPower(east, untilEnd)
+		c.blockSessions(nil)
+		c.requireCode(retryCommand(c, (*coordinator.Coordinator).CreateVolumes, request), connect.CodeFailedPrecondition)
+		if len(c.groups) != 1 {
+			c.reportFailure("the refused request has created %s", c.groups[1].name)
+		}
+	})
+}
+
+func TestCloneRefusesLaterSnapshotOfSameName(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.requireSuccess(c.createSnapshot(c.task, c.group, "first"))
+		snapshot, request := c.group.record.Snapshots[0], c.newCloneRequest("copy")
+		request.Clone.Snapshot, request.Clone.SnapshotId = snapshot.Name, snapshot.RequestId+1
+		c.requireCode(retryCommand(c, (*coordinator.Coordinator).CreateVolumes, request), connect.CodeNotFound)
 	})
 }
 

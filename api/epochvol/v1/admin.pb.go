@@ -116,7 +116,9 @@ type Volume struct {
 	// attachment with is_restore can use the volume, and snapshots and drills omit it.
 	RestoreSource string `protobuf:"bytes,390,opt,name=restore_source,json=restoreSource,proto3" json:"restore_source,omitempty"`
 	// The volume is a clone that is not served yet, because no other region holds its data.
-	IsCloning     bool `protobuf:"varint,400,opt,name=is_cloning,json=isCloning,proto3" json:"is_cloning,omitempty"`
+	IsCloning bool `protobuf:"varint,400,opt,name=is_cloning,json=isCloning,proto3" json:"is_cloning,omitempty"`
+	// Clone.origin or Restore.source of the request that created the volume.
+	Origin        string `protobuf:"bytes,401,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,6 +501,13 @@ func (x *Volume) GetIsCloning() bool {
 		return x.IsCloning
 	}
 	return false
+}
+
+func (x *Volume) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
 }
 
 // One process's use of a volume.
@@ -1173,7 +1182,17 @@ type Clone struct {
 	// A volume or a group, as in CreateSnapshotRequest.target.
 	Source string `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
 	// Empty: the source's present state, which has every write that was acknowledged before the request.
-	Snapshot      string `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Snapshot string `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Volume.generation by Volume.id, for the source's volumes. They keep a delayed attempt from cloning
+	// other content. A source with none of these IDs is the error `not_found`. Without snapshot, a later
+	// generation is `failed_precondition`, since it may lack acknowledged writes.
+	SourceGenerations map[string]uint64 `protobuf:"bytes,4,rep,name=source_generations,json=sourceGenerations,proto3" json:"source_generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// If set, a snapshot with another Snapshot.id is the error `not_found`.
+	SnapshotId uint64 `protobuf:"varint,5,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	// The tenant, mode, standby region and numbers of copies have the defaults of a new volume.
+	OmitsSourceSettings bool `protobuf:"varint,6,opt,name=omits_source_settings,json=omitsSourceSettings,proto3" json:"omits_source_settings,omitempty"`
+	// The caller's text for Volume.origin, with the syntax of Restore.source. It may be empty.
+	Origin        string `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1225,6 +1244,34 @@ func (x *Clone) GetSource() string {
 func (x *Clone) GetSnapshot() string {
 	if x != nil {
 		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *Clone) GetSourceGenerations() map[string]uint64 {
+	if x != nil {
+		return x.SourceGenerations
+	}
+	return nil
+}
+
+func (x *Clone) GetSnapshotId() uint64 {
+	if x != nil {
+		return x.SnapshotId
+	}
+	return 0
+}
+
+func (x *Clone) GetOmitsSourceSettings() bool {
+	if x != nil {
+		return x.OmitsSourceSettings
+	}
+	return false
+}
+
+func (x *Clone) GetOrigin() string {
+	if x != nil {
+		return x.Origin
 	}
 	return ""
 }
@@ -5777,7 +5824,7 @@ var File_epochvol_v1_admin_proto protoreflect.FileDescriptor
 
 const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x18epochvol/v1/events.proto\x1a\x17epochvol/v1/stats.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x81\x10\n" +
+	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x18epochvol/v1/events.proto\x1a\x17epochvol/v1/stats.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9a\x10\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uri\x18\x02 \x01(\tR\x03uri\x12\x16\n" +
@@ -5840,7 +5887,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x19snapshot_and_resize_count\x18\x85\x02 \x01(\x04R\x16snapshotAndResizeCount\x12&\n" +
 	"\x0erestore_source\x18\x86\x03 \x01(\tR\rrestoreSource\x12\x1e\n" +
 	"\n" +
-	"is_cloning\x18\x90\x03 \x01(\bR\tisCloningB\x0e\n" +
+	"is_cloning\x18\x90\x03 \x01(\bR\tisCloning\x12\x17\n" +
+	"\x06origin\x18\x91\x03 \x01(\tR\x06originB\x0e\n" +
 	"\f_lag_secondsB\x1d\n" +
 	"\x1b_estimated_recovery_secondsB\r\n" +
 	"\v_used_bytesB\x15\n" +
@@ -5910,11 +5958,19 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\arestore\x18\x86\x03 \x01(\v2\x14.epochvol.v1.RestoreR\arestore\x12)\n" +
 	"\x05clone\x18\x90\x03 \x01(\v2\x12.epochvol.v1.CloneR\x05cloneB\v\n" +
 	"\t_max_iopsB\x16\n" +
-	"\x14_max_bandwidth_bytes\"Q\n" +
+	"\x14_max_bandwidth_bytes\"\xde\x02\n" +
 	"\x05Clone\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x1a\n" +
-	"\bsnapshot\x18\x03 \x01(\tR\bsnapshot\"5\n" +
+	"\bsnapshot\x18\x03 \x01(\tR\bsnapshot\x12X\n" +
+	"\x12source_generations\x18\x04 \x03(\v2).epochvol.v1.Clone.SourceGenerationsEntryR\x11sourceGenerations\x12\x1f\n" +
+	"\vsnapshot_id\x18\x05 \x01(\x04R\n" +
+	"snapshotId\x122\n" +
+	"\x15omits_source_settings\x18\x06 \x01(\bR\x13omitsSourceSettings\x12\x16\n" +
+	"\x06origin\x18\a \x01(\tR\x06origin\x1aD\n" +
+	"\x16SourceGenerationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"5\n" +
 	"\aRestore\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\"d\n" +
@@ -6367,7 +6423,7 @@ func file_epochvol_v1_admin_proto_rawDescGZIP() []byte {
 	return file_epochvol_v1_admin_proto_rawDescData
 }
 
-var file_epochvol_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
+var file_epochvol_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
 var file_epochvol_v1_admin_proto_goTypes = []any{
 	(*Volume)(nil),                    // 0: epochvol.v1.Volume
 	(*Attachment)(nil),                // 1: epochvol.v1.Attachment
@@ -6441,17 +6497,18 @@ var file_epochvol_v1_admin_proto_goTypes = []any{
 	(*UpdateTenantResponse)(nil),      // 69: epochvol.v1.UpdateTenantResponse
 	(*DeleteTenantRequest)(nil),       // 70: epochvol.v1.DeleteTenantRequest
 	(*DeleteTenantResponse)(nil),      // 71: epochvol.v1.DeleteTenantResponse
-	nil,                               // 72: epochvol.v1.DeleteVolumesRequest.IdsEntry
-	nil,                               // 73: epochvol.v1.GetStatusResponse.ProtectionCountsEntry
-	nil,                               // 74: epochvol.v1.GetStatusResponse.FullCopyCountsEntry
-	nil,                               // 75: epochvol.v1.UpdateDrillResponse.UrisEntry
-	(*timestamppb.Timestamp)(nil),     // 76: google.protobuf.Timestamp
-	(*GetVolumeCountersRequest)(nil),  // 77: epochvol.v1.GetVolumeCountersRequest
-	(*ListEventsRequest)(nil),         // 78: epochvol.v1.ListEventsRequest
-	(*ListIncidentsRequest)(nil),      // 79: epochvol.v1.ListIncidentsRequest
-	(*VolumeCounters)(nil),            // 80: epochvol.v1.VolumeCounters
-	(*ListEventsResponse)(nil),        // 81: epochvol.v1.ListEventsResponse
-	(*ListIncidentsResponse)(nil),     // 82: epochvol.v1.ListIncidentsResponse
+	nil,                               // 72: epochvol.v1.Clone.SourceGenerationsEntry
+	nil,                               // 73: epochvol.v1.DeleteVolumesRequest.IdsEntry
+	nil,                               // 74: epochvol.v1.GetStatusResponse.ProtectionCountsEntry
+	nil,                               // 75: epochvol.v1.GetStatusResponse.FullCopyCountsEntry
+	nil,                               // 76: epochvol.v1.UpdateDrillResponse.UrisEntry
+	(*timestamppb.Timestamp)(nil),     // 77: google.protobuf.Timestamp
+	(*GetVolumeCountersRequest)(nil),  // 78: epochvol.v1.GetVolumeCountersRequest
+	(*ListEventsRequest)(nil),         // 79: epochvol.v1.ListEventsRequest
+	(*ListIncidentsRequest)(nil),      // 80: epochvol.v1.ListIncidentsRequest
+	(*VolumeCounters)(nil),            // 81: epochvol.v1.VolumeCounters
+	(*ListEventsResponse)(nil),        // 82: epochvol.v1.ListEventsResponse
+	(*ListIncidentsResponse)(nil),     // 83: epochvol.v1.ListIncidentsResponse
 }
 var file_epochvol_v1_admin_proto_depIdxs = []int32{
 	7,  // 0: epochvol.v1.Volume.backfill:type_name -> epochvol.v1.Backfill
@@ -6459,110 +6516,111 @@ var file_epochvol_v1_admin_proto_depIdxs = []int32{
 	7,  // 2: epochvol.v1.Volume.witness_backfill:type_name -> epochvol.v1.Backfill
 	7,  // 3: epochvol.v1.Volume.mirror_backfill:type_name -> epochvol.v1.Backfill
 	1,  // 4: epochvol.v1.Volume.attachments:type_name -> epochvol.v1.Attachment
-	76, // 5: epochvol.v1.Attachment.attach_time:type_name -> google.protobuf.Timestamp
+	77, // 5: epochvol.v1.Attachment.attach_time:type_name -> google.protobuf.Timestamp
 	1,  // 6: epochvol.v1.AttachmentChange.added:type_name -> epochvol.v1.Attachment
 	2,  // 7: epochvol.v1.UpdateAttachmentsRequest.changes:type_name -> epochvol.v1.AttachmentChange
 	3,  // 8: epochvol.v1.UpdateAttachmentsResponse.results:type_name -> epochvol.v1.AttachmentResult
 	10, // 9: epochvol.v1.CreateVolumesRequest.restore:type_name -> epochvol.v1.Restore
 	9,  // 10: epochvol.v1.CreateVolumesRequest.clone:type_name -> epochvol.v1.Clone
-	0,  // 11: epochvol.v1.ListVolumesResponse.volumes:type_name -> epochvol.v1.Volume
-	72, // 12: epochvol.v1.DeleteVolumesRequest.ids:type_name -> epochvol.v1.DeleteVolumesRequest.IdsEntry
-	20, // 13: epochvol.v1.VerifyVolumeResponse.differences:type_name -> epochvol.v1.CopyDifference
-	22, // 14: epochvol.v1.MoveVolumesRequest.tenant_failback:type_name -> epochvol.v1.TenantFailback
-	26, // 15: epochvol.v1.PromoteVolumeRequest.accepted_outcome:type_name -> epochvol.v1.PromotionOutcome
-	27, // 16: epochvol.v1.PromoteVolumeResponse.failover:type_name -> epochvol.v1.Failover
-	26, // 17: epochvol.v1.PromoteVolumeResponse.outcome:type_name -> epochvol.v1.PromotionOutcome
-	76, // 18: epochvol.v1.Failover.last_surviving_write_time:type_name -> google.protobuf.Timestamp
-	76, // 19: epochvol.v1.Failover.last_contact_time:type_name -> google.protobuf.Timestamp
-	76, // 20: epochvol.v1.Failover.detected_time:type_name -> google.protobuf.Timestamp
-	76, // 21: epochvol.v1.Failover.sealed_time:type_name -> google.protobuf.Timestamp
-	76, // 22: epochvol.v1.Failover.fetched_time:type_name -> google.protobuf.Timestamp
-	76, // 23: epochvol.v1.Failover.survived_before_time:type_name -> google.protobuf.Timestamp
-	76, // 24: epochvol.v1.Failover.acknowledged_until_time:type_name -> google.protobuf.Timestamp
-	27, // 25: epochvol.v1.ListFailoversResponse.failovers:type_name -> epochvol.v1.Failover
-	76, // 26: epochvol.v1.LostWrite.time:type_name -> google.protobuf.Timestamp
-	76, // 27: epochvol.v1.LostWrite.old_owner_time:type_name -> google.protobuf.Timestamp
-	30, // 28: epochvol.v1.ListLostWritesResponse.lost_writes:type_name -> epochvol.v1.LostWrite
-	30, // 29: epochvol.v1.AddLostWritesRequest.lost_writes:type_name -> epochvol.v1.LostWrite
-	35, // 30: epochvol.v1.GetStatusResponse.regions:type_name -> epochvol.v1.Region
-	36, // 31: epochvol.v1.GetStatusResponse.nodes:type_name -> epochvol.v1.Node
-	37, // 32: epochvol.v1.GetStatusResponse.links:type_name -> epochvol.v1.Link
-	73, // 33: epochvol.v1.GetStatusResponse.protection_counts:type_name -> epochvol.v1.GetStatusResponse.ProtectionCountsEntry
-	74, // 34: epochvol.v1.GetStatusResponse.full_copy_counts:type_name -> epochvol.v1.GetStatusResponse.FullCopyCountsEntry
-	7,  // 35: epochvol.v1.GetStatusResponse.backfill:type_name -> epochvol.v1.Backfill
-	42, // 36: epochvol.v1.GetStatusResponse.busiest_volumes:type_name -> epochvol.v1.VolumeActivity
-	42, // 37: epochvol.v1.GetStatusResponse.slowest_volumes:type_name -> epochvol.v1.VolumeActivity
-	40, // 38: epochvol.v1.GetStatusResponse.controllers:type_name -> epochvol.v1.Controller
-	41, // 39: epochvol.v1.GetStatusResponse.lag_breaches:type_name -> epochvol.v1.LagBreach
-	76, // 40: epochvol.v1.LagBreach.time:type_name -> google.protobuf.Timestamp
-	76, // 41: epochvol.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
-	43, // 42: epochvol.v1.ListSnapshotsResponse.snapshots:type_name -> epochvol.v1.Snapshot
-	75, // 43: epochvol.v1.UpdateDrillResponse.uris:type_name -> epochvol.v1.UpdateDrillResponse.UrisEntry
-	76, // 44: epochvol.v1.UpdateDrillResponse.last_surviving_write_time:type_name -> google.protobuf.Timestamp
-	61, // 45: epochvol.v1.UpdateVolumeRequest.restore_completion:type_name -> epochvol.v1.RestoreCompletion
-	0,  // 46: epochvol.v1.UpdateVolumeResponse.volumes:type_name -> epochvol.v1.Volume
-	63, // 47: epochvol.v1.ListTenantsResponse.tenants:type_name -> epochvol.v1.Tenant
-	8,  // 48: epochvol.v1.AdminService.CreateVolumes:input_type -> epochvol.v1.CreateVolumesRequest
-	12, // 49: epochvol.v1.AdminService.ListVolumes:input_type -> epochvol.v1.ListVolumesRequest
-	14, // 50: epochvol.v1.AdminService.DeleteVolumes:input_type -> epochvol.v1.DeleteVolumesRequest
-	16, // 51: epochvol.v1.AdminService.ResizeVolume:input_type -> epochvol.v1.ResizeVolumeRequest
-	60, // 52: epochvol.v1.AdminService.UpdateVolume:input_type -> epochvol.v1.UpdateVolumeRequest
-	4,  // 53: epochvol.v1.AdminService.UpdateAttachments:input_type -> epochvol.v1.UpdateAttachmentsRequest
-	18, // 54: epochvol.v1.AdminService.VerifyVolume:input_type -> epochvol.v1.VerifyVolumeRequest
-	77, // 55: epochvol.v1.AdminService.GetVolumeCounters:input_type -> epochvol.v1.GetVolumeCountersRequest
-	21, // 56: epochvol.v1.AdminService.MoveVolumes:input_type -> epochvol.v1.MoveVolumesRequest
-	24, // 57: epochvol.v1.AdminService.PromoteVolume:input_type -> epochvol.v1.PromoteVolumeRequest
-	28, // 58: epochvol.v1.AdminService.ListFailovers:input_type -> epochvol.v1.ListFailoversRequest
-	31, // 59: epochvol.v1.AdminService.ListLostWrites:input_type -> epochvol.v1.ListLostWritesRequest
-	33, // 60: epochvol.v1.AdminService.AddLostWrites:input_type -> epochvol.v1.AddLostWritesRequest
-	38, // 61: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
-	78, // 62: epochvol.v1.AdminService.ListEvents:input_type -> epochvol.v1.ListEventsRequest
-	79, // 63: epochvol.v1.AdminService.ListIncidents:input_type -> epochvol.v1.ListIncidentsRequest
-	44, // 64: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
-	46, // 65: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
-	48, // 66: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
-	50, // 67: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
-	64, // 68: epochvol.v1.AdminService.CreateTenant:input_type -> epochvol.v1.CreateTenantRequest
-	66, // 69: epochvol.v1.AdminService.ListTenants:input_type -> epochvol.v1.ListTenantsRequest
-	68, // 70: epochvol.v1.AdminService.UpdateTenant:input_type -> epochvol.v1.UpdateTenantRequest
-	70, // 71: epochvol.v1.AdminService.DeleteTenant:input_type -> epochvol.v1.DeleteTenantRequest
-	52, // 72: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
-	54, // 73: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
-	56, // 74: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
-	58, // 75: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
-	11, // 76: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
-	13, // 77: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
-	15, // 78: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
-	17, // 79: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
-	62, // 80: epochvol.v1.AdminService.UpdateVolume:output_type -> epochvol.v1.UpdateVolumeResponse
-	5,  // 81: epochvol.v1.AdminService.UpdateAttachments:output_type -> epochvol.v1.UpdateAttachmentsResponse
-	19, // 82: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
-	80, // 83: epochvol.v1.AdminService.GetVolumeCounters:output_type -> epochvol.v1.VolumeCounters
-	23, // 84: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
-	25, // 85: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
-	29, // 86: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
-	32, // 87: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
-	34, // 88: epochvol.v1.AdminService.AddLostWrites:output_type -> epochvol.v1.AddLostWritesResponse
-	39, // 89: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
-	81, // 90: epochvol.v1.AdminService.ListEvents:output_type -> epochvol.v1.ListEventsResponse
-	82, // 91: epochvol.v1.AdminService.ListIncidents:output_type -> epochvol.v1.ListIncidentsResponse
-	45, // 92: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
-	47, // 93: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
-	49, // 94: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
-	51, // 95: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
-	65, // 96: epochvol.v1.AdminService.CreateTenant:output_type -> epochvol.v1.CreateTenantResponse
-	67, // 97: epochvol.v1.AdminService.ListTenants:output_type -> epochvol.v1.ListTenantsResponse
-	69, // 98: epochvol.v1.AdminService.UpdateTenant:output_type -> epochvol.v1.UpdateTenantResponse
-	71, // 99: epochvol.v1.AdminService.DeleteTenant:output_type -> epochvol.v1.DeleteTenantResponse
-	53, // 100: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
-	55, // 101: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
-	57, // 102: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
-	59, // 103: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
-	76, // [76:104] is the sub-list for method output_type
-	48, // [48:76] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	72, // 11: epochvol.v1.Clone.source_generations:type_name -> epochvol.v1.Clone.SourceGenerationsEntry
+	0,  // 12: epochvol.v1.ListVolumesResponse.volumes:type_name -> epochvol.v1.Volume
+	73, // 13: epochvol.v1.DeleteVolumesRequest.ids:type_name -> epochvol.v1.DeleteVolumesRequest.IdsEntry
+	20, // 14: epochvol.v1.VerifyVolumeResponse.differences:type_name -> epochvol.v1.CopyDifference
+	22, // 15: epochvol.v1.MoveVolumesRequest.tenant_failback:type_name -> epochvol.v1.TenantFailback
+	26, // 16: epochvol.v1.PromoteVolumeRequest.accepted_outcome:type_name -> epochvol.v1.PromotionOutcome
+	27, // 17: epochvol.v1.PromoteVolumeResponse.failover:type_name -> epochvol.v1.Failover
+	26, // 18: epochvol.v1.PromoteVolumeResponse.outcome:type_name -> epochvol.v1.PromotionOutcome
+	77, // 19: epochvol.v1.Failover.last_surviving_write_time:type_name -> google.protobuf.Timestamp
+	77, // 20: epochvol.v1.Failover.last_contact_time:type_name -> google.protobuf.Timestamp
+	77, // 21: epochvol.v1.Failover.detected_time:type_name -> google.protobuf.Timestamp
+	77, // 22: epochvol.v1.Failover.sealed_time:type_name -> google.protobuf.Timestamp
+	77, // 23: epochvol.v1.Failover.fetched_time:type_name -> google.protobuf.Timestamp
+	77, // 24: epochvol.v1.Failover.survived_before_time:type_name -> google.protobuf.Timestamp
+	77, // 25: epochvol.v1.Failover.acknowledged_until_time:type_name -> google.protobuf.Timestamp
+	27, // 26: epochvol.v1.ListFailoversResponse.failovers:type_name -> epochvol.v1.Failover
+	77, // 27: epochvol.v1.LostWrite.time:type_name -> google.protobuf.Timestamp
+	77, // 28: epochvol.v1.LostWrite.old_owner_time:type_name -> google.protobuf.Timestamp
+	30, // 29: epochvol.v1.ListLostWritesResponse.lost_writes:type_name -> epochvol.v1.LostWrite
+	30, // 30: epochvol.v1.AddLostWritesRequest.lost_writes:type_name -> epochvol.v1.LostWrite
+	35, // 31: epochvol.v1.GetStatusResponse.regions:type_name -> epochvol.v1.Region
+	36, // 32: epochvol.v1.GetStatusResponse.nodes:type_name -> epochvol.v1.Node
+	37, // 33: epochvol.v1.GetStatusResponse.links:type_name -> epochvol.v1.Link
+	74, // 34: epochvol.v1.GetStatusResponse.protection_counts:type_name -> epochvol.v1.GetStatusResponse.ProtectionCountsEntry
+	75, // 35: epochvol.v1.GetStatusResponse.full_copy_counts:type_name -> epochvol.v1.GetStatusResponse.FullCopyCountsEntry
+	7,  // 36: epochvol.v1.GetStatusResponse.backfill:type_name -> epochvol.v1.Backfill
+	42, // 37: epochvol.v1.GetStatusResponse.busiest_volumes:type_name -> epochvol.v1.VolumeActivity
+	42, // 38: epochvol.v1.GetStatusResponse.slowest_volumes:type_name -> epochvol.v1.VolumeActivity
+	40, // 39: epochvol.v1.GetStatusResponse.controllers:type_name -> epochvol.v1.Controller
+	41, // 40: epochvol.v1.GetStatusResponse.lag_breaches:type_name -> epochvol.v1.LagBreach
+	77, // 41: epochvol.v1.LagBreach.time:type_name -> google.protobuf.Timestamp
+	77, // 42: epochvol.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
+	43, // 43: epochvol.v1.ListSnapshotsResponse.snapshots:type_name -> epochvol.v1.Snapshot
+	76, // 44: epochvol.v1.UpdateDrillResponse.uris:type_name -> epochvol.v1.UpdateDrillResponse.UrisEntry
+	77, // 45: epochvol.v1.UpdateDrillResponse.last_surviving_write_time:type_name -> google.protobuf.Timestamp
+	61, // 46: epochvol.v1.UpdateVolumeRequest.restore_completion:type_name -> epochvol.v1.RestoreCompletion
+	0,  // 47: epochvol.v1.UpdateVolumeResponse.volumes:type_name -> epochvol.v1.Volume
+	63, // 48: epochvol.v1.ListTenantsResponse.tenants:type_name -> epochvol.v1.Tenant
+	8,  // 49: epochvol.v1.AdminService.CreateVolumes:input_type -> epochvol.v1.CreateVolumesRequest
+	12, // 50: epochvol.v1.AdminService.ListVolumes:input_type -> epochvol.v1.ListVolumesRequest
+	14, // 51: epochvol.v1.AdminService.DeleteVolumes:input_type -> epochvol.v1.DeleteVolumesRequest
+	16, // 52: epochvol.v1.AdminService.ResizeVolume:input_type -> epochvol.v1.ResizeVolumeRequest
+	60, // 53: epochvol.v1.AdminService.UpdateVolume:input_type -> epochvol.v1.UpdateVolumeRequest
+	4,  // 54: epochvol.v1.AdminService.UpdateAttachments:input_type -> epochvol.v1.UpdateAttachmentsRequest
+	18, // 55: epochvol.v1.AdminService.VerifyVolume:input_type -> epochvol.v1.VerifyVolumeRequest
+	78, // 56: epochvol.v1.AdminService.GetVolumeCounters:input_type -> epochvol.v1.GetVolumeCountersRequest
+	21, // 57: epochvol.v1.AdminService.MoveVolumes:input_type -> epochvol.v1.MoveVolumesRequest
+	24, // 58: epochvol.v1.AdminService.PromoteVolume:input_type -> epochvol.v1.PromoteVolumeRequest
+	28, // 59: epochvol.v1.AdminService.ListFailovers:input_type -> epochvol.v1.ListFailoversRequest
+	31, // 60: epochvol.v1.AdminService.ListLostWrites:input_type -> epochvol.v1.ListLostWritesRequest
+	33, // 61: epochvol.v1.AdminService.AddLostWrites:input_type -> epochvol.v1.AddLostWritesRequest
+	38, // 62: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
+	79, // 63: epochvol.v1.AdminService.ListEvents:input_type -> epochvol.v1.ListEventsRequest
+	80, // 64: epochvol.v1.AdminService.ListIncidents:input_type -> epochvol.v1.ListIncidentsRequest
+	44, // 65: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
+	46, // 66: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
+	48, // 67: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
+	50, // 68: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
+	64, // 69: epochvol.v1.AdminService.CreateTenant:input_type -> epochvol.v1.CreateTenantRequest
+	66, // 70: epochvol.v1.AdminService.ListTenants:input_type -> epochvol.v1.ListTenantsRequest
+	68, // 71: epochvol.v1.AdminService.UpdateTenant:input_type -> epochvol.v1.UpdateTenantRequest
+	70, // 72: epochvol.v1.AdminService.DeleteTenant:input_type -> epochvol.v1.DeleteTenantRequest
+	52, // 73: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
+	54, // 74: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
+	56, // 75: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
+	58, // 76: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
+	11, // 77: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
+	13, // 78: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
+	15, // 79: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
+	17, // 80: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
+	62, // 81: epochvol.v1.AdminService.UpdateVolume:output_type -> epochvol.v1.UpdateVolumeResponse
+	5,  // 82: epochvol.v1.AdminService.UpdateAttachments:output_type -> epochvol.v1.UpdateAttachmentsResponse
+	19, // 83: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
+	81, // 84: epochvol.v1.AdminService.GetVolumeCounters:output_type -> epochvol.v1.VolumeCounters
+	23, // 85: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
+	25, // 86: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
+	29, // 87: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
+	32, // 88: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
+	34, // 89: epochvol.v1.AdminService.AddLostWrites:output_type -> epochvol.v1.AddLostWritesResponse
+	39, // 90: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
+	82, // 91: epochvol.v1.AdminService.ListEvents:output_type -> epochvol.v1.ListEventsResponse
+	83, // 92: epochvol.v1.AdminService.ListIncidents:output_type -> epochvol.v1.ListIncidentsResponse
+	45, // 93: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
+	47, // 94: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
+	49, // 95: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
+	51, // 96: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
+	65, // 97: epochvol.v1.AdminService.CreateTenant:output_type -> epochvol.v1.CreateTenantResponse
+	67, // 98: epochvol.v1.AdminService.ListTenants:output_type -> epochvol.v1.ListTenantsResponse
+	69, // 99: epochvol.v1.AdminService.UpdateTenant:output_type -> epochvol.v1.UpdateTenantResponse
+	71, // 100: epochvol.v1.AdminService.DeleteTenant:output_type -> epochvol.v1.DeleteTenantResponse
+	53, // 101: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
+	55, // 102: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
+	57, // 103: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
+	59, // 104: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
+	77, // [77:105] is the sub-list for method output_type
+	49, // [49:77] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_epochvol_v1_admin_proto_init() }
@@ -6586,7 +6644,7 @@ func file_epochvol_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_epochvol_v1_admin_proto_rawDesc), len(file_epochvol_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   76,
+			NumMessages:   77,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
