@@ -18,7 +18,7 @@ type peerCondition struct {
 	record                 *wire.NodeRecord
 	leaseStoreID           uint64
 	hasLease, isResponsive bool
-	isFull                 bool
+	isAvailable, isFull    bool
 }
 
 // activateOwner gives the owner ticks until it is idle again.
@@ -37,7 +37,8 @@ func (e *Engine) observePeers(now time.Duration) {
 		condition := peerCondition{}
 		if p.streamCount > 0 {
 			condition = peerCondition{
-				p.record, p.leaseStoreID, now < p.leaseExpiry, p.sender.isResponsive(now), p.isFullForCopies(),
+				record: p.record, leaseStoreID: p.leaseStoreID, hasLease: now < p.leaseExpiry,
+				isResponsive: p.sender.isResponsive(now), isAvailable: p.isAvailable(now), isFull: p.isFullForCopies(),
 			}
 		}
 		isChanged = isChanged || condition != p.condition

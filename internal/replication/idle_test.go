@@ -3,6 +3,10 @@ package replication
 import (
 	"slices"
 	"testing"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/replication/flow"
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
 func TestOwnerPassTicksEachOwnerOnceInBoundedSteps(t *testing.T) {
@@ -29,4 +33,20 @@ func TestOwnerPassTicksEachOwnerOnceInBoundedSteps(t *testing.T) {
 	requireStep(true, true, false, false, false, true)
 	e.owners[1].isFenced = true // The pass removes it although it has already had its tick.
 	requireStep(false, true, false, false, false)
+}
+
+// selectWitness replaces such a peer by the spare, long before it counts as unresponsive.
+func TestSilenceOfPeerActivatesIdleOwners(t *testing.T) {
+	p := &peer{record: &wire.NodeRecord{}, streamCount: 1}
+	p.sender, p.hasContact, p.leaseExpiry = sender{peer: p, flow: flow.NewLink()}, true, time.Hour
+	e := &Engine{peerList: []*peer{p}}
+	e.observePeers(0)
+	o := &owner{engine: e}
+	e.owners = []*owner{o}
+	if e.observePeers(flow.SilenceTimeout - 1); o.isActive {
+		t.Fatal("the owner is active before flow.SilenceTimeout")
+	}
+	if e.observePeers(flow.SilenceTimeout); !o.isActive {
+		t.Fatal("the owner is idle after flow.SilenceTimeout")
+	}
 }

@@ -41,8 +41,12 @@ func (o *owner) selectWitness(now time.Duration) {
 // failed. Congestion does not affect the result, since each exchange of the two streams adds a
 // range to a replica.
 func (s *stream) isAvailable(now time.Duration) bool {
-	p := s.peer
-	return s.hasLease(now) && !p.sender.hasFailed && p.getSilence(now) < flow.SilenceTimeout+p.minRoundTrip
+	return s.hasLease(now) && s.peer.isAvailable(now)
+}
+
+// isAvailable is the part of stream.isAvailable that is the same for all groups.
+func (p *peer) isAvailable(now time.Duration) bool {
+	return !p.sender.hasFailed && p.getSilence(now) < flow.SilenceTimeout+p.minRoundTrip
 }
 
 func (s *stream) isWitnessOrSpare() bool { return s == s.owner.witness || s == s.owner.spare }
