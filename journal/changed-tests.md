@@ -496,3 +496,8 @@ The test is **weaker** until then. Its size, workload and timeouts are the same,
 |---|---|
 | `TestCSIDeletesRestoreOfDeletedSnapshot` | Its claim joins an existing group, since any other is now a clone. Its assertions are the same |
 | The writers of the format 4 fixtures | They add unfilled clones. The store's writer makes a third small commit, so that the last has a frame copy wherever a segment begins |
+## A failover without a reachable full copy
+
+`TestRegionFailsOverWhileAbsentStandbyIsReplaced` expected a failover that no system could perform. `TestFailoverWaitsOnlyWhileEveryFullCopyIsUnreachable` replaces it, keeps its assertions, and adds the return of each copy ([why](bugs/failover-waits-for-former-standby.md)).
+
+The simulation's `checkRecoveryWithinRegion` required every promotion of a mirror to be lossless. It now permits a loss if the report's reason is `region_loss`. Its other rules, and the checks of the loss window and of the report, apply to that promotion too.

@@ -76,6 +76,24 @@ func (c *Coordinator) findReturningStandbyRegion(g *group, p *placementBatch) *r
 	return n.region
 }
 
+// findChosenStandbyRegion returns the resyncing region that has the witness of g, and that gets the
+// standby next, or nil. The owner contacts a new witness only once it has read the record. If it has
+// not done so by the time that the node is stable, the link is cut, and the region does not wait.
+func (c *Coordinator) findChosenStandbyRegion(g *group, p *placementBatch) *region {
+	n := c.findStore(g.record.FindCountedFollower(replicaset.Witness).GetMember())
+	if n == nil || n.region.isActive() || n.region.name != g.record.GetTargetStandbyRegion() {
+		return nil
+	}
+	status, view := c.getStatus(g, p.now), p.createView(&recordEdit{record: g.record})
+	if !status.GetIsServing() || c.isStable(n, p.now) && !view.IsReachedByOwner(n.record.Name) {
+		return nil
+	}
+	if !reconciler.IsStandbyReturning(c.describeReportedGroup(g, g.record, status, p.now), view) {
+		return nil
+	}
+	return n.region
+}
+
 // findReturningWitnessRegion returns the resyncing region to which the witness of g has yet to move
 // from its standby's region, or nil. `active` tells the operator that another region may be lost.
 func (c *Coordinator) findReturningWitnessRegion(g *group, p *placementBatch) *region {

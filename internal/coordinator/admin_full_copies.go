@@ -16,27 +16,33 @@ const maxSteadyCopyCount = 4
 // a follower's copy outlasts the owner.
 func (c *Coordinator) countFullCopies(g *group, now time.Duration) uint32 {
 	record, status := g.record, g.status
-	copyCount := c.decodeReplicas(record, status).CountFullCopies(func(r *replicaset.Replica) bool {
-		return isDescribedBy(r, status) && c.nodes[r.Node].isReachable(now) &&
-			!c.needsComparison(record, record.FindFollower(r.Node))
-	})
+	var copyCount uint32
+	for _, r := range c.decodeReplicas(record, status).Replicas {
+		isUsable := !r.IsLost && c.nodes[r.Node].isReachable(now)
+		if isUsable && hasReportedCopy(&r, status) && !c.needsComparison(record, record.FindFollower(r.Node)) {
+			copyCount++
+		}
+	}
 	if c.findStore(record.Owner).isReachable(now) {
 		copyCount++
 	}
 	return copyCount
 }
 
-// isDescribedBy is false if status is about the replica that r has replaced.
-func isDescribedBy(r *replicaset.Replica, status *wire.GroupStatus) bool {
+// hasReportedCopy reports whether r holds every block according to status, which may be nil.
+// A remote replica keeps its number through an exchange of roles, which status may precede.
+func hasReportedCopy(r *replicaset.Replica, status *wire.GroupStatus) bool {
 	switch {
-	case r.Role == replicaset.Witness:
-		return r.Number == status.FullWitnessNumber
-	case r.Role == replicaset.Standby && r.Status == replicaset.Learner:
-		return r.Number == status.LearnerNumber
-	case r.Role == replicaset.Standby:
-		return r.Number == status.StandbyNumber
+	case status == nil || !r.ReceivesLog():
+		return false
+	case r.Role == replicaset.Mirror: // The status has no number of a mirror.
+		return r.Content == replicaset.Full && r.Progress.IsComplete
+	case r.Number == status.StandbyNumber:
+		return status.IsStandbyComplete
+	case r.Number == status.LearnerNumber:
+		return status.IsLearnerReady
 	}
-	return true // The status has no number of a mirror.
+	return r.Number == status.FullWitnessNumber && status.IsWitnessComplete
 }
 
 // describeFullCopies counts the volumes by their full copies, and warns of those with fewer than two.

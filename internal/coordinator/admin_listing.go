@@ -101,8 +101,9 @@ func (c *Coordinator) describeVolume(g *group, volume *wire.VolumeRecord, now ti
 		TargetRegion: record.TargetRegion, BlockedReason: g.blockedReason, Protection: protectionNames[c.getProtection(g, status)],
 		IsServing: status.GetIsServing() && status.Version >= g.volumesVersion, IsThrottled: status.GetIsThrottled(),
 		LastSequence: max(status.GetAcknowledged(), g.floor), ConfirmedSequence: g.floor,
-		BackfilledBytes: status.GetBackfill().GetTotalTransferredBytes(), Backfill: addBackfill(nil, status.GetBackfill()),
+		BackfilledBytes: status.GetBackfill().GetTotalTransferredBytes(),
 	}
+	described.Backfill = c.describeBackfill(record, status, wire.Role_ROLE_STANDBY)
 	described.ChosenStandbyRegion = record.ChosenStandbyRegion
 	described.IsStandbyComplete = status.GetIsStandbyComplete() &&
 		status.StandbyNumber == record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetNumber()
@@ -110,12 +111,12 @@ func (c *Coordinator) describeVolume(g *group, volume *wire.VolumeRecord, now ti
 	described.LocalCopies, described.IsMirrorComplete = record.CountLocalCopies(), c.isMirrorComplete(g, status, now)
 	described.RemoteCopies, described.IsWitnessComplete = record.CountRemoteCopies(), c.hasCompleteWitness(record, status)
 	described.FullCopyCount = c.countFullCopies(g, now)
-	described.WitnessBackfill = addBackfill(nil, status.GetWitnessBackfill())
+	described.WitnessBackfill = c.describeBackfill(record, status, wire.Role_ROLE_WITNESS)
 	described.MaxIops, described.HasOwnMaxIops = volume.MaxIops, volume.HasOwnMaxIops
 	described.MaxBandwidthBytes, described.HasOwnMaxBandwidth = volume.MaxBandwidthBytes, volume.HasOwnMaxBandwidth
 	described.SnapshotAndResizeCount = record.LastSnapshotId + volume.ResizeCount
 	described.IsUpdatePending = record.PendingUpdateVersion != 0
-	described.MirrorBackfill = addBackfill(nil, status.GetMirrorBackfill())
+	described.MirrorBackfill = c.describeBackfill(record, status, wire.Role_ROLE_MIRROR)
 	described.UsedBytes, described.CorruptBlockCount = g.getUsedBytes(volume), status.GetDamage().GetBlockCount()
 	described.Attachments = convertAttachments(volume.Attachments)
 	described.AttachmentVersion, described.RestoreSource = new(volume.AttachmentVersion), volume.RestoreSource

@@ -56,23 +56,6 @@ func (c *Coordinator) getProtection(g *group, status *wire.GroupStatus) wire.Pro
 	return status.GetProtection()
 }
 
-// addBackfill adds one group's progress to total, which may be nil. The estimate is that of the slowest group.
-func addBackfill(total *epochvolv1.Backfill, progress *wire.BackfillProgress) *epochvolv1.Backfill {
-	if progress.GetElapsedNanoseconds() == 0 {
-		return total
-	}
-	if total == nil {
-		total = &epochvolv1.Backfill{}
-	}
-	total.TransferredBytes += progress.TransferredBytes
-	total.EstimatedTotalBytes += progress.EstimatedTotalBytes
-	if progress.TransferredBytes > 0 {
-		remaining := time.Duration(progress.ElapsedNanoseconds).Seconds() * float64(progress.EstimatedTotalBytes-progress.TransferredBytes) / float64(progress.TransferredBytes)
-		total.EstimatedRemainingSeconds = new(max(remaining, total.GetEstimatedRemainingSeconds()))
-	}
-	return total
-}
-
 // GetStatus implements AdminService.
 func (c *Coordinator) GetStatus(task *eventloop.Task, _ *epochvolv1.GetStatusRequest) (*epochvolv1.GetStatusResponse, error) {
 	if err := c.checkReady(); err != nil {
@@ -125,7 +108,9 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 		response.VolumeCount += volumeCount
 		response.ProtectionCounts[protectionNames[c.getProtection(g, status)]] += volumeCount
 		response.MaxLagSeconds = max(response.MaxLagSeconds, time.Duration(status.GetLagNanoseconds()).Seconds())
-		response.Backfill = addBackfill(addBackfill(response.Backfill, status.GetBackfill()), status.GetMirrorBackfill())
+		for _, role := range [...]wire.Role{wire.Role_ROLE_STANDBY, wire.Role_ROLE_MIRROR, wire.Role_ROLE_WITNESS} {
+			response.Backfill = addBackfill(response.Backfill, c.describeBackfill(record, status, role))
+		}
 		regions[record.Owner.Region].OwnedVolumeCount += volumeCount
 		regions[record.HomeRegion].HomeVolumeCount += volumeCount
 		if status.GetIsThrottled() {

@@ -101,6 +101,8 @@ type node struct {
 	isSteady bool
 	// No witness's copy is evicted from the node before nextWitnessEvictionTime.
 	nextWitnessEvictionTime time.Duration
+	// downIncidentID is the last incident in which this coordinator has seen the node down.
+	downIncidentID uint64
 	// roleCounts includes the followers that are being removed.
 	roleCounts [roleCount]int
 	promotions promotionLimiter

@@ -119,6 +119,7 @@ func (c *Coordinator) updateIncidents(now time.Duration) {
 		if incident.EndUnixNanoseconds == 0 {
 			c.recordReturns(incident, now)
 		}
+		incident.ResumeGroups(func(groupID uint64) (int64, bool) { return c.getResumptionTime(incident, groupID, now) })
 	}
 }
 
@@ -126,12 +127,50 @@ func (c *Coordinator) updateIncidents(now time.Duration) {
 func (c *Coordinator) recordReturns(incident *incidents.Incident, now time.Duration) {
 	if incident.Node == "" && !c.regions[incident.Region].isFailed() {
 		incident.EndIncident(c.getUnixNanoseconds())
+		for _, n := range c.regions[incident.Region].nodes {
+			c.addWaitingGroups(incident, n)
+		}
 	}
 	for _, name := range incident.ListAbsentNodes() {
 		if n := c.nodes[name]; n == nil || n.isHealthy(now) {
 			incident.EndNodeFailure(name, c.getUnixNanoseconds())
+			c.addWaitingGroups(incident, n)
 		}
 	}
+	for _, n := range c.listFailedNodes(incident) {
+		if n.region.isFailed() || c.getDowntime(n, now) >= ownerSilenceTimeout {
+			n.downIncidentID = incident.Id
+		}
+	}
+}
+
+// addWaitingGroups adds the groups of n, which may be nil, to incident at its return. A node that was
+// only slow, or cut off from some followers, has served them meanwhile.
+func (c *Coordinator) addWaitingGroups(incident *incidents.Incident, n *node) {
+	// A controller of format version 3 would count them as moved.
+	if n == nil || n.downIncidentID != incident.Id || !c.hasFormatVersion(4) {
+		return
+	}
+	for _, g := range n.ownedGroups {
+		incident.AddWaitingGroup(n.record.Name, g.record.Id, g.record.Tenant, uint32(len(g.record.Volumes)))
+	}
+}
+
+// getResumptionTime is the argument of incidents.Incident.ResumeGroups.
+func (c *Coordinator) getResumptionTime(
+	incident *incidents.Incident, groupID uint64, now time.Duration,
+) (unixNanoseconds int64, isVoid bool) {
+	g := c.groups[groupID]
+	isOfIncident := func(report *wire.FailoverReport) bool { return report.IncidentId == incident.Id }
+	switch {
+	case g == nil || slices.ContainsFunc(g.record.Reports, isOfIncident):
+		return 0, true
+	case !c.getStatus(g, now).GetIsServing():
+		return 0, false
+	case g.writableUnixNanoseconds > incident.DetectedUnixNanoseconds:
+		return g.writableUnixNanoseconds, false // The owner has restarted, and measured the time.
+	}
+	return c.getUnixNanoseconds(), false
 }
 
 // noteReports queues g, which may be nil, for copyReports.
@@ -210,8 +249,8 @@ func (c *Coordinator) ListIncidents(
 			continue
 		}
 		summary := incident.SummarizeGroups(request.Tenant)
-		summary.WaitingVolumeCount = c.countWaitingVolumes(incident, request.Tenant)
-		if request.Tenant == "" || summary.MovedVolumeCount+summary.WaitingVolumeCount > 0 {
+		summary.WaitingVolumeCount += c.countWaitingVolumes(incident, request.Tenant)
+		if request.Tenant == "" || summary.MovedVolumeCount+summary.WaitingVolumeCount+summary.ResumedVolumeCount > 0 {
 			response.Incidents = append(response.Incidents, summary)
 		}
 	}
@@ -242,7 +281,8 @@ func (c *Coordinator) countWaitingVolumes(incident *incidents.Incident, tenant s
 			continue
 		}
 		for _, g := range n.ownedGroups {
-			if tenant == "" || g.record.Tenant == tenant {
+			isSummarized := hasEnded && incident.HasWaitingGroup(n.record.Name, g.record.Id)
+			if !isSummarized && (tenant == "" || g.record.Tenant == tenant) {
 				count += uint32(len(g.record.Volumes))
 			}
 		}

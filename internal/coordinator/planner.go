@@ -98,7 +98,7 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 		if r := c.findReturningStandbyRegion(g, placement); r != nil {
 			pass.pendingReplicaCounts[r]++
 		}
-		if r := c.findReturningWitnessRegion(g, placement); r != nil {
+		if r := cmp.Or(c.findReturningWitnessRegion(g, placement), c.findChosenStandbyRegion(g, placement)); r != nil {
 			pass.pendingReplicaCounts[r]++
 		}
 		if g.isBusy || now < g.retryTime {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -95,6 +96,32 @@ func (c *Coordinator) findPromotableMirror(r *recovery) *sealedReplica {
 		return nil
 	}
 	return mirror
+}
+
+// preferReturnedMirror makes the mirror the candidate if it has returned from its region's failure,
+// and the candidate would fetch the whole group from it across the WAN. The fork and the possible
+// loss stay the same. The owner, which would lose nothing, first gets node_timeout to return too.
+func (c *Coordinator) preferReturnedMirror(r *recovery) error {
+	if r.cause != causeRegionLoss || r.localCopy == nil {
+		return nil
+	}
+	mirror, now := r.findMirror(), c.getTime()
+	if mirror == nil || mirror.isUnreadable || !c.hasFormatVersion(4) {
+		return nil
+	}
+	hasOnlyCopy := r.localCopy.HoldsCopy && mirror.getCompleteEnd() > 0 && r.candidate.getCompleteEnd() == 0
+	if !hasOnlyCopy || !c.hasSpaceToFetch(r, mirror) {
+		return nil
+	}
+	owner := c.findStore(r.record.Owner)
+	if c.regions[mirror.member.Region].isFailed() || owner != nil && !c.isTimedOut(owner, now) {
+		return &blockedError{fmt.Sprintf("recovery waits up to node_timeout for node %s, whose mirror %s has returned "+
+			"with the only reachable full copy", r.record.Owner.Node, mirror.member.Node)}
+	}
+	if c.findCopyHolder(r.localCopy, now) != nil {
+		r.candidate = mirror
+	}
+	return nil
 }
 
 func (r *recovery) findMirror() *sealedReplica {

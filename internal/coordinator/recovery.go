@@ -363,7 +363,7 @@ func (c *Coordinator) chooseCandidate(r *recovery) error {
 	if standby != nil && c.hasSpaceToFetch(r, standby) && c.checkTargetRegion(r, r.candidate.member.Region) != nil {
 		r.candidate = standby
 	}
-	return nil
+	return c.preferReturnedMirror(r)
 }
 
 // commitEpochs commits each new epoch with one compare-and-swap on the record that was sealed.

@@ -34,6 +34,9 @@ func (s *stream) mustPaceWritersForCopy() bool {
 func (o *owner) describeFullWitness(status *wire.GroupStatus, now time.Duration) {
 	s := o.witness
 	if !s.isFullWitness() {
+		if s.hasCopy() && s.end > 0 && !o.standby.hasCopy() {
+			status.FullWitnessNumber = s.followerNumber
+		}
 		return
 	}
 	status.FullWitnessNumber, status.WitnessBackfill = s.followerNumber, s.backfill

@@ -426,8 +426,11 @@ type IncidentGroup struct {
 	AcknowledgedUntilUnixNanoseconds int64  `protobuf:"varint,11,opt,name=acknowledged_until_unix_nanoseconds,json=acknowledgedUntilUnixNanoseconds,proto3" json:"acknowledged_until_unix_nanoseconds,omitempty"`
 	// The group has been served again, and a rebuild of the quorum has lost writable_unix_nanoseconds.
 	IsWritableTimeLost bool `protobuf:"varint,12,opt,name=is_writable_time_lost,json=isWritableTimeLost,proto3" json:"is_writable_time_lost,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The node still owned the group when it returned, so there is no report, no loss and no
+	// new_epoch. is_writable_time_lost voids such an entry.
+	HasWaited     bool `protobuf:"varint,13,opt,name=has_waited,json=hasWaited,proto3" json:"has_waited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IncidentGroup) Reset() {
@@ -544,6 +547,13 @@ func (x *IncidentGroup) GetIsWritableTimeLost() bool {
 	return false
 }
 
+func (x *IncidentGroup) GetHasWaited() bool {
+	if x != nil {
+		return x.HasWaited
+	}
+	return false
+}
+
 var File_history_proto protoreflect.FileDescriptor
 
 const file_history_proto_rawDesc = "" +
@@ -574,7 +584,7 @@ const file_history_proto_rawDesc = "" +
 	"\x05nodes\x18\t \x03(\v2\x1b.epochvol.wire.IncidentNodeR\x05nodes\"T\n" +
 	"\fIncidentNode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
-	"\x14end_unix_nanoseconds\x18\x02 \x01(\x03R\x12endUnixNanoseconds\"\xa0\x04\n" +
+	"\x14end_unix_nanoseconds\x18\x02 \x01(\x03R\x12endUnixNanoseconds\"\xbf\x04\n" +
 	"\rIncidentGroup\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1b\n" +
 	"\tnew_epoch\x18\x02 \x01(\x04R\bnewEpoch\x12\x16\n" +
@@ -589,7 +599,9 @@ const file_history_proto_rawDesc = "" +
 	" survived_before_unix_nanoseconds\x18\n" +
 	" \x01(\x03R\x1dsurvivedBeforeUnixNanoseconds\x12M\n" +
 	"#acknowledged_until_unix_nanoseconds\x18\v \x01(\x03R acknowledgedUntilUnixNanoseconds\x121\n" +
-	"\x15is_writable_time_lost\x18\f \x01(\bR\x12isWritableTimeLostB,Z*github.com/epochvol/epochvol/internal/wireb\x06proto3"
+	"\x15is_writable_time_lost\x18\f \x01(\bR\x12isWritableTimeLost\x12\x1d\n" +
+	"\n" +
+	"has_waited\x18\r \x01(\bR\thasWaitedB,Z*github.com/epochvol/epochvol/internal/wireb\x06proto3"
 
 var (
 	file_history_proto_rawDescOnce sync.Once

@@ -4181,6 +4181,70 @@
     - file: internal/coordinator/handover.go
       old: " && !mirror.isOnProbation(now) &&"
       new: " &&"
+- name: standby-returns-only-to-active-region
+  rule: A standby returns to its chosen region while that is resyncing
+  test: TestReturnedRegionHasItsStandbyBeforeItIsActive
+  edits:
+    - file: internal/coordinator/reconciler/standby_region.go
+      old: "node.RegionState != RegionActive && !p.canReturnStandby(t)"
+      new: "node.RegionState != RegionActive"
+- name: region-ignores-chosen-standby
+  rule: A region waits for a standby that is about to return
+  test: TestReturnedRegionHasItsStandbyBeforeItIsActive
+  edits:
+    - file: internal/coordinator/absent_followers.go
+      old: "if n == nil || n.region.isActive() || n.region.name !="
+      new: "if true || n.region.isActive() || n.region.name !="
+- name: region-waits-behind-cut-link
+  rule: A region does not wait for a standby whose owner cannot reach it
+  test: TestReturnedRegionDoesNotWaitForStandbyBehindCutLink
+  edits:
+    - file: internal/coordinator/absent_followers.go
+      old: "c.isStable(n, p.now) && "
+      new: "false && "
+- name: former-standby-is-no-full-copy
+  rule: The copy of a former standby counts
+  test: TestReturnedRegionHasItsStandbyBeforeItIsActive
+  edits:
+    - file: internal/replication/full_witness.go
+      old: "if s.hasCopy() && s.end > 0 &&"
+      new: "if false && s.end > 0 &&"
+- name: idle-owner-ignores-silent-peer
+  rule: The silence of a peer activates idle owners
+  package: ./internal/replication
+  test: TestSilenceOfPeerActivatesIdleOwners
+  edits:
+    - file: internal/replication/idle.go
+      old: "isAvailable: p.isAvailable(now), "
+      new: ""
+- name: queued-backfill-extrapolates
+  rule: A queued backfill has the estimate of its node
+  test: TestBackfillEstimateCoversQueuedCopies
+  edits:
+    - file: internal/coordinator/admin_backfills.go
+      old: "case !progress.IsWaiting && progress.TransferredBytes > 0:\n\t\telapsed := time.Duration(progress.ElapsedNanoseconds)"
+      new: "case progress.TransferredBytes > 0:\n\t\tnodeTime = 0\n\t\telapsed := time.Duration(progress.ElapsedNanoseconds)"
+- name: incident-omits-waiting-groups
+  rule: An incident includes the groups that waited for their node
+  test: TestIncidentIncludesVolumeThatWaitedForItsNode
+  edits:
+    - file: internal/coordinator/incidents.go
+      old: "n.downIncidentID = incident.Id"
+      new: "n.downIncidentID = 0"
+- name: returned-mirror-is-only-a-source
+  rule: A returned mirror with the only full copy is promoted
+  test: TestFailoverWaitsOnlyWhileEveryFullCopyIsUnreachable
+  edits:
+    - file: internal/coordinator/promotion.go
+      old: "if !hasOnlyCopy ||"
+      new: "if true || !hasOnlyCopy ||"
+- name: returned-mirror-precedes-owner
+  rule: A returned mirror waits for its owner, which loses nothing
+  test: TestOwnerThatReturnsAfterItsMirrorLosesNothing
+  edits:
+    - file: internal/coordinator/promotion.go
+      old: "owner != nil && !c.isTimedOut(owner, now) {"
+      new: "owner != nil && false {"
 - name: overtaking-shares-a-block
   rule: A write overtakes no write that shares a block with it
   test: TestSmallWriteOvertakesABulkWriteThatWaitsForTheBudget

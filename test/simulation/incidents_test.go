@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/coordinator"
+	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -56,4 +58,38 @@ func TestEvacuationAcceptsSuspendedStandby(t *testing.T) {
 		c.endAllFaults()
 		c.requireOwnerRegionAfter(time.Minute, north)
 	})
+}
+
+// The group "single" has no copy on its mirror, so only "first" can leave the failed node.
+func TestIncidentIncludesVolumeThatWaitedForItsNode(t *testing.T) {
+	t.Parallel()
+	const downtime = 20 * time.Second
+	for name, failNode := range map[string]func(*scenario){
+		"restart": func(c *scenario) { c.owner.killProcess(); c.beginOutage(c.owner, downtime) },
+		"pause":   func(c *scenario) { c.pauseProcess(c.owner.instance.process, downtime) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 2, time.Minute, func(c *scenario) {
+				c.waitUntilMirrorComplete()
+				for c.groups[len(c.groups)-1] == c.group || c.groups[len(c.groups)-1].record.Owner.Node != c.owner.name {
+					c.createGroup(&epochvolv1.CreateVolumesRequest{
+						Names: []string{fmt.Sprint("single", len(c.groups))}, Region: regionNames[east], LocalCopies: 1,
+					})
+				}
+				single := c.groups[len(c.groups)-1]
+				c.applyToVolumes(single, nbd.CommandWrite, single.record.Volumes)
+				c.task.SleepFor(5 * time.Second)
+				failNode(c)
+				c.task.SleepFor(downtime + 10*time.Second)
+				c.electLeader(0)
+				c.task.SleepFor(5 * time.Second)
+				incident := c.listIncidents()[0]
+				lastWritable := time.Duration(incident.GetLastWritableSeconds() * float64(time.Second))
+				isCounted := incident.MovedVolumeCount == 1 && incident.ResumedVolumeCount == 1 && incident.WaitingVolumeCount == 0
+				if !isCounted || (lastWritable-downtime).Abs() > 4*time.Second {
+					c.reportFailure("expected one moved volume, and one that resumed after %s: %v", downtime, incident)
+				}
+			})
+		})
+	}
 }

@@ -22,19 +22,6 @@ func (c *scenario) rebuildStandbyInWest() *node {
 	return c.findFollower(wire.Role_ROLE_STANDBY)
 }
 
-func TestReturnedRegionHasItsStandbyBeforeItIsActive(t *testing.T) {
-	runScenario(t, 2, 3*time.Second, func(c *scenario) {
-		c.rebuildStandbyInWest()
-		c.endAllFaults()
-		c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_ACTIVE)
-		var err error
-		if standby := c.findFollower(wire.Role_ROLE_STANDBY); standby.region != north || !c.hasWholeLog(standby) {
-			err = fmt.Errorf("north is active without a complete standby: %s", describeRecord(c.group.record))
-		}
-		knownissue.ExpectFailure(t, "A returned region is active before its standbys have their data", err)
-	})
-}
-
 func TestRebuiltStandbyOfVolumeWithFullMirrorIsEvicted(t *testing.T) {
 	runScenario(t, 2, 3*time.Second, func(c *scenario) {
 		c.faults.allowsFullDisk = true

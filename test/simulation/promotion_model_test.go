@@ -97,7 +97,8 @@ func (s *simulation) checkRecoveryWithinRegion(old *epochModel, previous *wire.G
 		s.countPath("uncounted copy promoted")
 	}
 	isForkLossless := !old.report.GetIsLossPossible() || old.hasOnlyContentChanged(previous)
-	if !proto.Equal(record.Owner, mirror.GetMember()) || !isForkLossless {
+	// A region's loss may cost the loss window, whichever replica is promoted.
+	if !proto.Equal(record.Owner, mirror.GetMember()) || !isForkLossless && reason != "region_loss" {
 		s.reportFailure("%s is no lossless promotion of a local copy: %v", old.next, old.report)
 	}
 	if i := s.findNode(record.Owner.Node).instance; i != nil && i.isOwner(old.next) {

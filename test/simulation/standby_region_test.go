@@ -100,3 +100,37 @@ func TestHomeChangeKeepsStandbyRegionThatWasNotChosen(t *testing.T) {
 		c.waitUntilPlaced(west, north)
 	})
 }
+
+func TestReturnedRegionHasItsStandbyBeforeItIsActive(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.callFaultPercent = 0
+		c.rebuildStandbyInWest()
+		c.endAllFaults()
+		c.blockBackfills()
+		for deadline := c.now + 2*c.timeouts.NodeTimeout; c.now < deadline; c.task.SleepFor(100 * time.Millisecond) {
+			if c.quorum.regions[north].state == wire.RegionState_REGION_STATE_ACTIVE {
+				c.reportFailure("north is active without a complete standby: %s", describeRecord(c.group.record))
+			}
+			if volume := c.getListedVolume(); volume != nil && volume.FullCopyCount != 3 {
+				c.reportFailure("full_copy_count is %d, expected 3: %s", volume.FullCopyCount, describeRecord(c.group.record))
+			}
+		}
+		c.blockSessions(nil)
+		c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_ACTIVE)
+		if standby := c.findFollower(wire.Role_ROLE_STANDBY); standby.region != north || !c.hasWholeLog(standby) {
+			c.reportFailure("north is active without a complete standby: %s", describeRecord(c.group.record))
+		}
+	})
+}
+
+func TestReturnedRegionDoesNotWaitForStandbyBehindCutLink(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		standby := c.rebuildStandbyInWest()
+		c.endAllFaults()
+		c.cutLink(east, north, untilEnd)
+		c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_ACTIVE)
+		if c.findFollower(wire.Role_ROLE_STANDBY) != standby {
+			c.reportFailure("the standby has left %s: %s", standby.name, describeRecord(c.group.record))
+		}
+	})
+}

@@ -956,10 +956,11 @@ func (x *Fork) GetIsLossless() bool {
 }
 
 type Backfill struct {
-	state                     protoimpl.MessageState `protogen:"open.v1"`
-	TransferredBytes          uint64                 `protobuf:"varint,1,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
-	EstimatedTotalBytes       uint64                 `protobuf:"varint,2,opt,name=estimated_total_bytes,json=estimatedTotalBytes,proto3" json:"estimated_total_bytes,omitempty"`
-	EstimatedRemainingSeconds *float64               `protobuf:"fixed64,3,opt,name=estimated_remaining_seconds,json=estimatedRemainingSeconds,proto3,oneof" json:"estimated_remaining_seconds,omitempty"`
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	TransferredBytes    uint64                 `protobuf:"varint,1,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
+	EstimatedTotalBytes uint64                 `protobuf:"varint,2,opt,name=estimated_total_bytes,json=estimatedTotalBytes,proto3" json:"estimated_total_bytes,omitempty"`
+	// Absent until a rate is measured, and while a backfill waits for space.
+	EstimatedRemainingSeconds *float64 `protobuf:"fixed64,3,opt,name=estimated_remaining_seconds,json=estimatedRemainingSeconds,proto3,oneof" json:"estimated_remaining_seconds,omitempty"`
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
 }

@@ -408,14 +408,17 @@ type Incident struct {
 	// The volumes that have a new owner, and those of them that it is known to have served.
 	MovedVolumeCount    uint32 `protobuf:"varint,8,opt,name=moved_volume_count,json=movedVolumeCount,proto3" json:"moved_volume_count,omitempty"`
 	WritableVolumeCount uint32 `protobuf:"varint,9,opt,name=writable_volume_count,json=writableVolumeCount,proto3" json:"writable_volume_count,omitempty"`
-	// From start_time until the first, the median and the last of writable_volume_count was writable.
+	// The volumes that had no new owner when the region or node returned, and that are served again.
+	ResumedVolumeCount uint32 `protobuf:"varint,17,opt,name=resumed_volume_count,json=resumedVolumeCount,proto3" json:"resumed_volume_count,omitempty"`
+	// From start_time until the first, the median and the last volume of writable_volume_count and
+	// resumed_volume_count was writable.
 	// Absent if a rebuild of the quorum has lost one of the times.
 	FirstWritableSeconds  *float64 `protobuf:"fixed64,10,opt,name=first_writable_seconds,json=firstWritableSeconds,proto3,oneof" json:"first_writable_seconds,omitempty"`
 	MedianWritableSeconds *float64 `protobuf:"fixed64,11,opt,name=median_writable_seconds,json=medianWritableSeconds,proto3,oneof" json:"median_writable_seconds,omitempty"`
 	LastWritableSeconds   *float64 `protobuf:"fixed64,12,opt,name=last_writable_seconds,json=lastWritableSeconds,proto3,oneof" json:"last_writable_seconds,omitempty"`
 	// Sorted by tenant.
 	Losses []*TenantLoss `protobuf:"bytes,13,rep,name=losses,proto3" json:"losses,omitempty"`
-	// The volumes that the region or node still owns. After end_time, those of the region's absent nodes.
+	// The volumes that the region or node still owns. After end_time, those that are not served yet.
 	WaitingVolumeCount uint32 `protobuf:"varint,14,opt,name=waiting_volume_count,json=waitingVolumeCount,proto3" json:"waiting_volume_count,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -524,6 +527,13 @@ func (x *Incident) GetMovedVolumeCount() uint32 {
 func (x *Incident) GetWritableVolumeCount() uint32 {
 	if x != nil {
 		return x.WritableVolumeCount
+	}
+	return 0
+}
+
+func (x *Incident) GetResumedVolumeCount() uint32 {
+	if x != nil {
+		return x.ResumedVolumeCount
 	}
 	return 0
 }
@@ -811,7 +821,7 @@ const file_epochvol_v1_events_proto_rawDesc = "" +
 	"\x12ListEventsResponse\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.epochvol.v1.EventR\x06events\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
-	"nextCursor\"\x95\x06\n" +
+	"nextCursor\"\xc7\x06\n" +
 	"\bIncident\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
@@ -824,7 +834,8 @@ const file_epochvol_v1_events_proto_rawDesc = "" +
 	"\rdetected_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\fdetectedTime\x125\n" +
 	"\bend_time\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\x12,\n" +
 	"\x12moved_volume_count\x18\b \x01(\rR\x10movedVolumeCount\x122\n" +
-	"\x15writable_volume_count\x18\t \x01(\rR\x13writableVolumeCount\x129\n" +
+	"\x15writable_volume_count\x18\t \x01(\rR\x13writableVolumeCount\x120\n" +
+	"\x14resumed_volume_count\x18\x11 \x01(\rR\x12resumedVolumeCount\x129\n" +
 	"\x16first_writable_seconds\x18\n" +
 	" \x01(\x01H\x00R\x14firstWritableSeconds\x88\x01\x01\x12;\n" +
 	"\x17median_writable_seconds\x18\v \x01(\x01H\x01R\x15medianWritableSeconds\x88\x01\x01\x127\n" +

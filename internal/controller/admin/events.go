@@ -64,7 +64,7 @@ func estimateIncidentItems(response *epochvolv1.ListIncidentsResponse) int {
 	const minItemCount, movedVolumesPerItem = 500, 16
 	movedVolumeCount := 0
 	for _, incident := range response.GetIncidents() {
-		movedVolumeCount += int(incident.MovedVolumeCount)
+		movedVolumeCount += int(incident.MovedVolumeCount + incident.ResumedVolumeCount)
 	}
 	return minItemCount + movedVolumeCount/movedVolumesPerItem
 }

@@ -27,10 +27,17 @@ func (i *Incident) SummarizeGroups(tenant string) *epochvolv1.Incident {
 			if tenant != "" && g.Tenant != tenant {
 				continue
 			}
-			groupsByTenant[g.Tenant] = append(groupsByTenant[g.Tenant], g)
-			summary.MovedVolumeCount += g.VolumeCount
-			if g.WritableUnixNanoseconds != 0 || g.IsWritableTimeLost {
-				summary.WritableVolumeCount += g.VolumeCount
+			switch {
+			case isStillWaiting(g):
+				summary.WaitingVolumeCount += g.VolumeCount
+			case !g.HasWaited:
+				groupsByTenant[g.Tenant] = append(groupsByTenant[g.Tenant], g)
+				summary.MovedVolumeCount += g.VolumeCount
+				if g.WritableUnixNanoseconds != 0 || g.IsWritableTimeLost {
+					summary.WritableVolumeCount += g.VolumeCount
+				}
+			case !g.IsWritableTimeLost:
+				summary.ResumedVolumeCount += g.VolumeCount
 			}
 			if g.WritableUnixNanoseconds != 0 {
 				seconds := time.Duration(g.WritableUnixNanoseconds - i.StartUnixNanoseconds).Seconds()
@@ -38,7 +45,7 @@ func (i *Incident) SummarizeGroups(tenant string) *epochvolv1.Incident {
 			}
 		}
 	}
-	if count := len(writableSeconds); count > 0 && count == int(summary.WritableVolumeCount) {
+	if count := len(writableSeconds); count > 0 && count == int(summary.WritableVolumeCount+summary.ResumedVolumeCount) {
 		slices.Sort(writableSeconds)
 		summary.FirstWritableSeconds = new(writableSeconds[0])
 		summary.MedianWritableSeconds = new(writableSeconds[count/2])

@@ -40,7 +40,8 @@ type part struct {
 type Incident struct {
 	*wire.IncidentHeader
 	// parts is keyed by the key in the quorum.
-	parts map[string]*part
+	parts                map[string]*part
+	mayHaveWaitingGroups bool
 }
 
 // Table holds the incidents. Its zero value is empty.
@@ -138,7 +139,7 @@ func (t *Table) EnsureIncident(header *wire.IncidentHeader) *Incident {
 	}
 	index, exists := t.searchIncident(header.Id)
 	if !exists {
-		t.Incidents = slices.Insert(t.Incidents, index, &Incident{header, map[string]*part{}})
+		t.Incidents = slices.Insert(t.Incidents, index, &Incident{IncidentHeader: header, parts: map[string]*part{}})
 	}
 	t.Incidents[index].addNode(header.Node)
 	return t.Incidents[index]
@@ -174,6 +175,7 @@ func (t *Table) ApplyEvent(event quorum.Event) error {
 	for _, stored := range record.Groups {
 		key := groupKey{stored.GroupId, stored.NewEpoch}
 		p.groups[key] = cmp.Or(p.groups[key], stored)
+		incident.mayHaveWaitingGroups = incident.mayHaveWaitingGroups || isStillWaiting(stored)
 	}
 	return nil
 }

@@ -89,7 +89,11 @@ func (p *planner) isUnreachable(replica *replicaset.Replica) bool {
 // now, or nil.
 func (p *planner) chooseStandbyInWitnessRegion(t remoteTarget) *replicaset.Assignment {
 	witness, node := p.findReplica(t.witness.Holder), p.getNode(t.witness.Holder)
-	if witness == nil || !node.isUp() || node.RegionState != RegionActive || node.IsFull {
+	if witness == nil || !node.isUp() || node.IsFull {
+		return nil
+	}
+	// A region is active only once the standbys that belong there are complete and compared.
+	if node.RegionState != RegionActive && !p.canReturnStandby(t) {
 		return nil
 	}
 	isOverdue := p.IsStandbyOverdue && !p.canRebuildInRegion(t) && !p.isMirrorCopyUrgent()
@@ -149,6 +153,25 @@ func (p *planner) canReturnStandby(t remoteTarget) bool {
 	hasReference := p.Replicas.FindLast((*replicaset.Replica).IsAuthoritative) != nil
 	isComplete := p.findReplica(t.standby.Holder).GetProgress().IsComplete
 	return !p.getNode(t.standby.Holder).isUp() || isComplete && !hasReference
+}
+
+// IsStandbyReturning reports whether the standby will move to the counted witness's region, which is
+// the chosen one, once the owner reaches the witness and the present standby is complete. It is false
+// if a lack of space or a reference copy could delay that without a bound.
+func IsStandbyReturning(group *Group, cluster ClusterView) bool {
+	p := &planner{Group: group, cluster: cluster}
+	witness, standby := p.getCountedNode(replicaset.Witness), p.getCountedNode(replicaset.Standby)
+	if !witness.isAvailable() || witness.IsFull || p.Policy.StandbyRegion != witness.Region {
+		return false
+	}
+	isStandbyComplete := p.Replicas.FindByRole(replicaset.Standby, replicaset.Counted).GetProgress().IsComplete
+	isCopyPaused := standby.isUp() && !isStandbyComplete && (standby.IsCopyPaused || standby.IsFull)
+	hasReference := p.Replicas.FindLast((*replicaset.Replica).IsAuthoritative) != nil
+	if isCopyPaused || hasReference || standby.Region == witness.Region {
+		return false
+	}
+	return !p.IsMeasured || cluster.CanStoreCopy(witness.Node, replicaset.Standby) ||
+		cluster.FindCopyNode(witness.Region) != ""
 }
 
 // canMoveStandbyTo reports whether replica is reachable in another remote region, and nothing more

@@ -34,6 +34,7 @@ type backfillState struct {
 	secondCopyDeadline time.Duration
 	// Until unpinnedPriorityDeadline, only replicas with unpinned ranges scan their holes.
 	unpinnedPriorityDeadline time.Duration
+	estimator                completionEstimator
 }
 
 type groupBackfill struct {
@@ -46,7 +47,9 @@ type groupBackfill struct {
 	// The progress of the holes that are open now.
 	startTime        time.Duration
 	transferredBytes uint64
-	isOutOfSpace     bool
+	// runDuration is the sum of the calls of runBackfill that have ended. The last began at runStartTime.
+	runDuration, runStartTime time.Duration
+	isOutOfSpace              bool
 	// The replica has the trims of its holes through trimmedThrough.
 	trimmedThrough uint64
 	// freeableBytes is what unpinning would free.
@@ -94,7 +97,10 @@ func (g *Group) reconcileHolesAbove(minStart uint64) {
 		metadata.Holes = append(metadata.Holes, hole)
 	}
 	if m := g.manager; len(g.getHoles()) > 0 && !g.backfill.isListed {
-		g.backfill = groupBackfill{isListed: true, isRunning: g.backfill.isRunning, totalBytes: g.backfill.totalBytes, startTime: m.getTime()}
+		g.backfill = groupBackfill{
+			isListed: true, isRunning: g.backfill.isRunning, totalBytes: g.backfill.totalBytes,
+			startTime: m.getTime(), runStartTime: m.getTime(),
+		}
 		m.backfill.groups = append(m.backfill.groups, g)
 	}
 }
@@ -121,9 +127,13 @@ func (g *Group) GetBackfillProgress() *wire.BackfillProgress {
 	switch {
 	case len(g.getHoles()) > 0:
 		estimatedBytes := b.transferredBytes + g.getRemainingBytes()
+		elapsed := b.runDuration
+		if b.isRunning {
+			elapsed += g.manager.getTime() - b.runStartTime
+		}
 		return &wire.BackfillProgress{
 			TotalTransferredBytes: b.totalBytes, TransferredBytes: b.transferredBytes,
-			EstimatedTotalBytes: estimatedBytes, ElapsedNanoseconds: int64(max(1, g.manager.getTime()-b.startTime)),
+			EstimatedTotalBytes: estimatedBytes, ElapsedNanoseconds: int64(max(1, elapsed)), IsWaiting: !b.isRunning,
 			IsOutOfSpace: b.isOutOfSpace, OptionalCopy: g.replica.GetMetadata().OptionalCopy, Damage: damage,
 		}
 	case b.totalBytes > 0 || g.replica.GetMetadata().OptionalCopy != nil || damage != nil:
@@ -146,6 +156,7 @@ func (m *Manager) AdvanceBackfills() {
 		return !g.backfill.isListed
 	})
 	m.scheduleJobs(now)
+	m.updateCompletionEstimate(now)
 	next := 0
 	takeGroup := func() *Group {
 		for ; next < len(m.backfill.groups); next++ {
@@ -206,9 +217,14 @@ func (g *Group) findUnscannedHole() *wire.Hole {
 
 func (g *Group) runBackfill(task *eventloop.Task) {
 	m := g.manager
-	g.backfill.isRunning = true
+	g.backfill.isRunning, g.backfill.runStartTime = true, m.getTime()
+	initialBytes := g.backfill.totalBytes
 	defer func() {
 		g.backfill.isRunning = false
+		g.backfill.runDuration += m.getTime() - g.backfill.runStartTime
+		if g.backfill.totalBytes > initialBytes && g.getRemainingBytes() > 0 {
+			g.replica.ScheduleConfirmation() // The last one described a running backfill.
+		}
 		g.fetch.backfillEnded.NotifyWaiters()
 	}()
 	var err error
@@ -278,6 +294,7 @@ func (g *Group) recordProgress(hole *wire.Hole, result *Result) {
 	g.backfill.reservation.LimitBytes(g.getRemainingBytes())
 	g.backfill.transferredBytes += uint64(result.DataBytes)
 	g.backfill.totalBytes += uint64(result.DataBytes)
+	g.manager.backfill.estimator.pendingBytes += result.DataBytes
 	g.replica.SaveMetadata()
 	g.replica.ScheduleConfirmation()
 }

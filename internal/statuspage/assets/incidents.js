@@ -21,8 +21,9 @@ export function describeLosses(losses) {
 }
 
 function createIncident(incident) {
-  const { movedVolumeCount = 0, writableVolumeCount = 0, waitingVolumeCount = 0, losses } = incident;
-  const volumeCount = movedVolumeCount + waitingVolumeCount;
+  const { movedVolumeCount = 0, resumedVolumeCount = 0, waitingVolumeCount = 0, losses } = incident;
+  const volumeCount = movedVolumeCount + resumedVolumeCount + waitingVolumeCount;
+  const writableVolumeCount = (incident.writableVolumeCount ?? 0) + resumedVolumeCount;
   const facts = [["Began", formatTime(incident.startTime)]];
   if (incident.endTime) facts.push(["Ended", formatTime(incident.endTime)]);
   facts.push(["Volumes", volumeCount === 0 ? "none moved" : [
