@@ -90,7 +90,15 @@ func (c *Coordinator) applyClones(task *eventloop.Task, request *epochvolv1.Crea
 	if source, _ := c.findCloneSource(request); source != nil {
 		tenant = cmp.Or(tenant, source.getSettings(request).Tenant)
 	}
-	return c.applyProvisioning(task, request, tenant, func() (provisioningPlan, error) { return c.planClones(request) })
+	tag := ComputeRequestTag(request)
+	defer delete(c.cloneReservations, tag)
+	return c.applyProvisioning(task, request, tenant, func() (provisioningPlan, error) {
+		plan, err := c.planClones(request)
+		if err != nil {
+			delete(c.cloneReservations, tag)
+		}
+		return plan, err
+	})
 }
 
 // findCloneSource returns the source of request, with the snapshot that it names or has taken.
@@ -119,8 +127,12 @@ func (c *Coordinator) findCloneSource(request *epochvolv1.CreateVolumesRequest) 
 		}
 	}
 	if len(source.volumes) == 0 {
-		return nil, cmp.Or(checkTargetRestored(g.record, clone.Source), createError(connect.CodeNotFound,
-			"%s is being deleted, or was created after snapshot %q", clone.Source, clone.Snapshot))
+		cause := "is being deleted"
+		if clone.Snapshot != "" {
+			cause += fmt.Sprintf(", or was created after snapshot %q", clone.Snapshot)
+		}
+		return nil, cmp.Or(checkTargetRestored(g.record, clone.Source),
+			createError(connect.CodeNotFound, "%s %s", clone.Source, cause))
 	}
 	if err := source.checkGenerations(clone); err != nil {
 		return nil, err

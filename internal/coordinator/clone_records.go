@@ -28,15 +28,20 @@ func (c *Coordinator) planCloneRecords(
 	guard := quorum.Transaction{
 		Conditions: []quorum.Condition{{Key: quorum.GetGroupKey(sourceRecord.Id), Revision: sourceRecord.Revision}},
 	}
+	dataBytes, err := source.estimateDataBytes()
+	if err != nil {
+		return plan, err
+	}
 	usedNames := map[string]bool{}
 	for index, name := range names {
 		next, err := c.createCloneRecord(request, source, p)
 		if err == nil && index == 0 {
-			err = c.checkCloneSpace(source, next, len(names), p)
+			err = c.reserveCloneSpace(tag, next, dataBytes, len(names), p)
 		}
 		if err != nil {
 			return plan, err
 		}
+		next.PendingClone.DataBytes = dataBytes
 		transaction, err := c.addClonedVolumes(request, source, next, name, tag)
 		if err != nil {
 			return plan, err
@@ -180,35 +185,44 @@ func (c *Coordinator) listCloneStandbyRegions(
 	return regions, nil
 }
 
-// checkCloneSpace requires room for cloneCount copies in the regions of the owner and the standby
-// of next.
-func (c *Coordinator) checkCloneSpace(
-	source *cloneSource,
-	next *wire.GroupRecord,
-	cloneCount int,
-	p *placementBatch,
-) error {
-	var dataBytes uint64
-	for _, volume := range source.volumes {
-		usedBytes := source.group.getUsedBytes(volume)
+// estimateDataBytes returns the size of one copy of the source.
+func (s *cloneSource) estimateDataBytes() (dataBytes uint64, _ error) {
+	for _, volume := range s.volumes {
+		usedBytes := s.group.getUsedBytes(volume)
 		if usedBytes == nil {
-			return createError(connect.CodeUnavailable, "the owner has not measured volume %s yet", volume.Name)
+			return 0, createError(connect.CodeUnavailable, "the owner has not measured volume %s yet", volume.Name)
 		}
-		dataBytes += min(*usedBytes, source.getSizeBytes(volume)) // The former includes every snapshot.
+		dataBytes += min(*usedBytes, s.getSizeBytes(volume)) // The former includes every snapshot.
 	}
-	for _, name := range [...]string{next.Owner.Region, next.Followers[0].Member.Region} {
-		if count := p.CountStorableCopies(name, dataBytes, cloneCount); count < cloneCount {
-			return createError(
-				connect.CodeResourceExhausted,
+	return dataBytes, nil
+}
+
+// cloneReservation is what one request is about to assign in each of two regions.
+type cloneReservation struct {
+	regions   [2]string
+	sizeBytes uint64
+}
+
+// reserveCloneSpace requires room for cloneCount copies in the regions of the owner and the standby
+// of next. It keeps that room from other requests than the one with tag, until applyClones returns.
+func (c *Coordinator) reserveCloneSpace(
+	tag uint64, next *wire.GroupRecord, dataBytes uint64, cloneCount int, p *placementBatch,
+) error {
+	regions := [...]string{next.Owner.Region, next.Followers[0].Member.Region}
+	for _, name := range regions {
+		var reservedBytes uint64
+		for otherTag, other := range c.cloneReservations {
+			if otherTag != tag && slices.Contains(other.regions[:], name) {
+				reservedBytes += other.sizeBytes
+			}
+		}
+		if count := p.CountStorableCopies(name, dataBytes, reservedBytes, cloneCount); count < cloneCount {
+			return createError(connect.CodeResourceExhausted,
 				"region %s has room for %d copies of %s, and the request needs %d. %s",
-				name,
-				count,
-				humanize.IBytes(dataBytes),
-				cloneCount,
-				reconciler.SpaceAdvice,
-			)
+				name, count, humanize.IBytes(dataBytes), cloneCount, reconciler.SpaceAdvice)
 		}
 	}
+	c.cloneReservations[tag] = cloneReservation{regions, dataBytes * uint64(cloneCount)}
 	return nil
 }
 

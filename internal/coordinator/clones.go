@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/epochvol/epochvol/internal/coordinator/placement"
+	"github.com/epochvol/epochvol/internal/coordinator/reconciler"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -38,9 +39,12 @@ func (c *Coordinator) areCloneReplicasReady(
 	status *wire.GroupStatus,
 	now time.Duration,
 ) bool {
-	isUp := func(follower *wire.Follower) bool { return c.findStore(follower.GetMember()).isUp(now) }
-	awaitsMirror := isUp(record.FindCountedFollower(wire.Role_ROLE_MIRROR)) && !status.IsMirrorSynchronized
-	awaitsWitness := isUp(record.FindFullWitness()) && !status.IsWitnessComplete &&
+	isReached := func(follower *wire.Follower) bool {
+		n := c.findStore(follower.GetMember())
+		return n.isUp(now) && n.getPeerSilence(record.Owner.Node) < reconciler.WitnessTimeout
+	}
+	awaitsMirror := isReached(record.FindCountedFollower(wire.Role_ROLE_MIRROR)) && !status.IsMirrorSynchronized
+	awaitsWitness := isReached(record.FindFullWitness()) && !status.IsWitnessComplete &&
 		!status.WitnessBackfill.GetIsOutOfSpace()
 	return c.hasStored(c.findStore(record.Owner), record.Revision) && !awaitsMirror && !awaitsWitness
 }

@@ -83,6 +83,8 @@ type Coordinator struct {
 	isEvictingRequests bool
 
 	mirrorSpace mirrorSpace
+	// cloneReservations is keyed by request tag.
+	cloneReservations map[uint64]cloneReservation
 	// ledgers is keyed by tenant.
 	ledgers         map[string]*quotaLedger
 	attachmentQueue attachmentQueue
@@ -98,6 +100,7 @@ func NewCoordinator(options Options) *Coordinator {
 	c := &Coordinator{options: options, scheduler: eventloop.NewScheduler(options.Loop), logger: options.Logger}
 	c.cache = newCache(options.Cluster.Regions)
 	c.ledgers, c.callers = map[string]*quotaLedger{}, map[any]string{}
+	c.cloneReservations = map[uint64]cloneReservation{}
 	c.recordedNodeStates = map[string]string{}
 	c.termID, c.observationStart = c.generateID(), c.getTime()
 	return c

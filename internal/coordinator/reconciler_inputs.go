@@ -61,6 +61,7 @@ func (c *Coordinator) describeReportedGroup(
 		Replicas:             c.decodeReplicas(record, status),
 		IsServing:            status.IsServing,
 		IsSealed:             status.IsSealed,
+		IsPendingClone:       record.PendingClone != nil,
 		HasLowLag:            time.Duration(status.LagNanoseconds) < maxMoveLag,
 		HasMirrorFailed:      status.IsMirrorUnresponsive && mirror != nil && c.isMirrorFaulty(g, mirror, now),
 		IsReadyToMove:        policy.NeedsSuccessor && c.isReadyToMove(g, now),

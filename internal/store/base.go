@@ -60,6 +60,49 @@ func (s *Store) IsBaseSource(group GroupID) bool {
 	return s.findLastSourceSequence(group) > 0
 }
 
+// getLastBasePin returns the highest sequence whose versions an overwrite in group does not free,
+// because they are in its base or another replica's base needs them. It is 0 if there is none.
+func (s *Store) getLastBasePin(group GroupID) (last Sequence) {
+	if s.HasBase(group) {
+		last = BaseSequence
+	}
+	s.indexMutex.RLock()
+	defer s.indexMutex.RUnlock()
+	if r := s.applied.replicas[group]; r != nil && r.hasLayerPins {
+		for _, t := range r.trees {
+			for _, pin := range s.applied.layerPins[t] {
+				last = max(last, pin)
+			}
+		}
+	}
+	return last
+}
+
+// CountBaseBytes returns the data that a scan of the base has yet to return from cursor. It omits
+// the blocks that the replica has overwritten and no pin retains. It reads the base's whole index.
+func (s *Store) CountBaseBytes(group GroupID, cursor Cursor) (sizeBytes uint64, err error) {
+	var volumes []VolumeID
+	var at Sequence
+	err = s.readReplica(group, viewRequirement{usesIndex: true}, func(view *replicaView, _ *readPlan) error {
+		scan := versionScan{sequences: Range{End: BaseSequence}, cursor: cursor}
+		volumes, at = scan.listScannedVolumes(view.applied), view.getIndexLimit(BaseSequence)
+		return nil
+	})
+	for index := 0; index < len(volumes) && err == nil; index++ {
+		blocks := BlockRange{End: maxBlockCount}
+		if volumes[index] == cursor.Volume {
+			blocks.Start = cursor.Block
+		}
+		err = s.visitVisibleBlocks(group, volumes[index], blocks, at, func(found visibleBlock) bool {
+			if found.sequence == BaseSequence {
+				sizeBytes += BlockSizeBytes
+			}
+			return true
+		})
+	}
+	return sizeBytes, err
+}
+
 // hasBase accepts a nil replica.
 func (r *replica) hasBase() bool { return r != nil && r.baseSources != nil }
 

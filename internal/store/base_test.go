@@ -327,3 +327,36 @@ func TestCorruptBaseBlockIsRepairedInTheClone(t *testing.T) {
 		}
 	}
 }
+
+func TestOverwriteOfBaseBlockIsGrowthInItsSource(t *testing.T) {
+	s, _ := openClonedStore(t)
+	s.SetPins(2, nil)
+	settleStore(t, s)
+	overwrite := Record{Kind: KindWrite, Volume: 1, Length: BlockSizeBytes}
+	for _, expected := range []struct {
+		growthBytes int64
+		oldest      Sequence
+	}{{BlockSizeBytes, 0}, {0, 1}} {
+		growthBytes, growthErr := s.EstimateGrowthBytes(2, overwrite, nil, 1)
+		oldest, err := s.FindOldestSequence(2, 1, 0, 1, 1)
+		requireNoError(t, errors.Join(growthErr, err))
+		if growthBytes != expected.growthBytes || oldest != expected.oldest {
+			t.Fatalf("growthBytes=%d oldest=%d, expected %+v", growthBytes, oldest, expected)
+		}
+		s.DeleteReplica(1)
+		settleStore(t, s)
+	}
+}
+
+func TestCountOfBaseOmitsReplacedBlocks(t *testing.T) {
+	s, _ := openClonedStore(t)
+	foldRecord(s, KindZero, 0, 3)
+	s.SetPins(1, []Sequence{foldRecord(s, KindWrite, 7, 2).Sequence})
+	foldRecord(s, KindZero, 3, 1) // The pin retains this block.
+	settleStore(t, s)
+	for cursor, expectedCount := range map[Cursor]uint64{{}: 4, {Volume: 1, Block: 5}: 2, {Volume: 2}: 0} {
+		if actual, err := s.CountBaseBytes(1, cursor); err != nil || actual != expectedCount*BlockSizeBytes {
+			t.Errorf("from %+v the base has %d bytes (err=%v), expected %d blocks", cursor, actual, err, expectedCount)
+		}
+	}
+}

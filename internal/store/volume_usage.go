@@ -40,7 +40,8 @@ func (s *Store) FindMaxVolumeID(group GroupID) (volume VolumeID) {
 }
 
 // FindOldestSequence returns the lowest sequence that has written one of the blocks as of the
-// sequence at, or 0 if one of them has no data outside the base. at is as in ReadBlocks.
+// sequence at, or 0 if one of them has no data, or is a version that a base needs. at is as in
+// ReadBlocks.
 func (s *Store) FindOldestSequence(group GroupID, volume VolumeID, block, blockCount uint64, at Sequence) (Sequence, error) {
 	blocks, err := checkBlockRange(block, blockCount)
 	if err != nil {
@@ -54,7 +55,7 @@ func (s *Store) FindOldestSequence(group GroupID, volume VolumeID, block, blockC
 		}
 		return isNext
 	})
-	if nextBlock < blocks.End || oldest == BaseSequence && s.HasBase(group) {
+	if nextBlock < blocks.End || oldest <= s.getLastBasePin(group) {
 		return 0, err
 	}
 	return oldest, err

@@ -30,9 +30,7 @@ func (s *Store) EstimateGrowthBytes(group GroupID, record Record, pins []Sequenc
 	if len(pins) > 0 {
 		lastPin = slices.Max(pins)
 	}
-	if s.HasBase(group) { // Zeroing frees no block of the base.
-		lastPin = max(lastPin, BaseSequence)
-	}
+	lastPin = max(lastPin, s.getLastBasePin(group))
 	versionCount, err := s.countAddedVersions(group, record.Volume, record.GetZeroedBlocks(), lastPin)
 	if err != nil {
 		return 0, err

@@ -11,6 +11,7 @@ import (
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/coordinator"
+	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -304,6 +305,66 @@ func TestDelayedCloneRequestDoesNotRestoreDeletedClone(t *testing.T) {
 	})
 }
 
+// Each request needs half of a node, so only one fits.
+func TestCloneRequestsShareTheFreeSpace(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.writeBlocks(2, 3, 4, 5, 6, 7)
+		c.restartWithCapacity(smallCapacityBytes)
+		c.task.SleepFor(2 * time.Second)
+		c.waitUntilRepaired()
+		cloneCount := int(c.owner.instance.store.GetUsableBytes() / 2 / (8 * store.BlockSizeBytes))
+		c.requestSnapshot("first")
+		c.task.SleepFor(10 * time.Second)
+		refusalCount := 0
+		requestClones := func(task *eventloop.Task, requestIndex int) {
+			request := c.newCloneRequest()
+			request.Clone.Snapshot = "nightly"
+			for index := range cloneCount {
+				request.Clone.Names = append(request.Clone.Names, fmt.Sprint("copy-", requestIndex, "-", index))
+			}
+			_, err := callAdmin(c.simulation, task, (*coordinator.Coordinator).CreateVolumes, request)
+			if connect.CodeOf(err) == connect.CodeResourceExhausted {
+				refusalCount++
+			}
+		}
+		c.task.RunParallel(2, 2, requestClones)
+		requestClones(c.task, 2)
+		if refusalCount != 2 || len(c.groups) != 1+cloneCount {
+			c.reportFailure("%d requests were refused and %d groups exist, expected 2 and %d",
+				refusalCount, len(c.groups), 1+cloneCount)
+		}
+	})
+}
+
+func TestCloneReplacesItsDeadStandby(t *testing.T) {
+	runScenario(t, 2, time.Hour, func(c *scenario) {
+		c.requestSnapshot("first")
+		c.waitUntilRepaired()
+		c.standby.killProcess()
+		c.beginOutage(c.standby, untilEnd)
+		request, startTime := c.newCloneRequest("copy"), c.now
+		request.Clone.Snapshot = "nightly"
+		clone := c.createClone(request)
+		if first := clone.epochs[0].record.Followers[0].Member.Node; first != c.standby.name || c.now-startTime > 15*time.Second {
+			c.reportFailure("the clone began with %s and took %s, expected %s and 15s", first, c.now-startTime, c.standby.name)
+		}
+		c.requireUsable(clone)
+	})
+}
+
+func TestCloneDoesNotAwaitUnreachableWitness(t *testing.T) {
+	runScenarioInMode(t, "sync", 1, time.Hour, func(c *scenario) {
+		c.updateVolume(&epochvolv1.UpdateVolumeRequest{RemoteCopies: 2})
+		c.waitUntilRepaired()
+		c.blockSessions(func(from *endpoint) bool {
+			isBetween := func(a, b *node) bool { return from.node == a && from.remote.node == b }
+			return isBetween(c.owner, c.witness) || isBetween(c.witness, c.owner)
+		})
+		c.task.SleepFor(10 * time.Second)
+		c.requireUsable(c.createClone(c.newCloneRequest("copy")))
+	})
+}
+
 func TestFillWaitsForItsSpace(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		c.capacityBytes = smallCapacityBytes
@@ -320,7 +381,13 @@ func TestFillWaitsForItsSpace(t *testing.T) {
 }
 
 func TestHundredClonesSpreadOverTheNodes(t *testing.T) {
-	const cloneCount, nodeCount = 100, 4
+	for _, nodeCount := range []int{3, 4} {
+		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) { checkSpreadOfClones(t, nodeCount) })
+	}
+}
+
+func checkSpreadOfClones(t *testing.T, nodeCount int) {
+	const cloneCount = 100
 	runScenario(t, nodeCount, time.Minute, func(c *scenario) {
 		c.backfillRate = 0
 		for _, n := range c.nodes {

@@ -111,6 +111,9 @@ func (f *Fleet) SetGroup(record *wire.GroupRecord) {
 	g := f.groups[record.Id]
 	if g == nil {
 		g = &group{loadMeter: loadMeter{load: Load{GroupCount: 1}}}
+		if clone := record.PendingClone; clone != nil {
+			g.load.MeasuredCount, g.load.DataBytes = 1, int64(clone.DataBytes)
+		}
 		f.groups[record.Id] = g
 	} else {
 		f.indexGroup(g, g.load.negateLoad())

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"math"
+
 	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -23,16 +25,21 @@ const (
 )
 
 // CountStorableCopies returns how many copies of dataBytes fit on the available nodes of region
-// within capacity.CopyLimit, up to maxCount.
-func (b *Batch) CountStorableCopies(region string, dataBytes uint64, maxCount int) int {
+// within capacity.CopyLimit, up to maxCount. reservedBytes take their space first, as do the copies
+// that must leave an overassigned node.
+func (b *Batch) CountStorableCopies(region string, dataBytes, reservedBytes uint64, maxCount int) int {
 	var count float64
+	copyBytes, takenBytes := float64(max(dataBytes, 1)), float64(reservedBytes)
 	for _, listed := range b.fleet.regionNodes[region] {
-		if n := b.candidates[listed.record.Name]; n.IsAvailable && !n.Status.IsFull {
-			freeBytes := max(capacity.CopyLimit.GetFraction()-b.getFill(n, nil), 0) * n.getCapacity()
-			count += float64(uint64(freeBytes) / max(dataBytes, 1))
+		n := b.candidates[listed.record.Name]
+		if !n.IsAvailable || n.Status.IsFull {
+			continue
 		}
+		limitBytes := capacity.CopyLimit.GetFraction() * n.getCapacity()
+		count += math.Floor(max(limitBytes-b.getFill(n, nil)*n.getCapacity(), 0) / copyBytes)
+		takenBytes += max(float64(n.getAssignedBytes())-n.getCapacity(), 0)
 	}
-	return int(min(count, float64(maxCount)))
+	return int(min(max(count-math.Ceil(takenBytes/copyBytes), 0), float64(maxCount)))
 }
 
 // getExcessCount returns how many more groups n has in role than its share by capacity.

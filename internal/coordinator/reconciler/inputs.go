@@ -50,6 +50,8 @@ type Group struct {
 
 	// IsServing and IsSealed are reported by the owner.
 	IsServing, IsSealed bool
+	// IsPendingClone means that no client is served until a remote copy is complete.
+	IsPendingClone bool
 	// HasLowLag means that another region holds all but a short tail of the log.
 	HasLowLag bool
 	// HasMirrorFailed means that the owner cannot use its counted mirror, through no fault of its own.

@@ -44,12 +44,18 @@ func (p *planner) canHoldUntilReplaced(holder, replacement *replicaset.Assignmen
 	node, learner := p.getNode(holder), p.findReplica(replacement)
 	isStalled := node.IsFull && !p.findReplica(holder).GetProgress().IsCurrent
 	hasStarted := learner != nil && learner.Status == replicaset.Learner
-	return !node.isTimedOut() && (!isStalled || !hasStarted)
+	return !node.isTimedOut() && !p.blocksClone(node) && (!isStalled || !hasStarted)
 }
 
 // needsRebuild reports whether the group stops waiting for its standby on node.
 func (p *planner) needsRebuild(node Node) bool {
-	return node.isTimedOut() && (node.State <= NodeExpired || node.IsLeaving || !p.canWitnessTakeLog())
+	return p.blocksClone(node) ||
+		node.isTimedOut() && (node.State <= NodeExpired || node.IsLeaving || !p.canWitnessTakeLog())
+}
+
+// blocksClone reports whether a standby on node keeps a pending clone from being served.
+func (p *planner) blocksClone(node Node) bool {
+	return p.IsPendingClone && (node.isSilent() || node.isTimedOut())
 }
 
 // isAwaited reports whether node has timed out, and the group still waits for its standby there.

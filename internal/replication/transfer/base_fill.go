@@ -28,7 +28,12 @@ type baseFills struct {
 type groupBaseFill struct {
 	isListed  bool
 	retryTime time.Duration
+	// nextCountTime is the earliest time of another exact count. It is 0 until the fill has lacked space.
+	nextCountTime time.Duration
 }
+
+// A count reads the base's whole index, so the next one waits countPauseFactor times as long.
+const countPauseFactor = 20
 
 // ResumeBaseFill follows the loading of the replica, and the attachment of a base.
 func (g *Group) ResumeBaseFill() {
@@ -115,26 +120,47 @@ func (g *Group) fillBase(task *eventloop.Task) error {
 	return nil
 }
 
+// reserveBaseSpace first tries an estimate, which includes the blocks that the clone has overwritten.
 func (g *Group) reserveBaseSpace(
-	task *eventloop.Task,
-	progress *wire.Hole,
-	class capacity.Class,
+	task *eventloop.Task, progress *wire.Hole, class capacity.Class,
 ) (*capacity.Reservation, error) {
+	m, cursor, receivedBytes := g.manager, getHoleCursor(progress), progress.ReceivedBytes
+	reservation, _, err := g.reserveMeasuredBytes(task, class, func() (uint64, error) {
+		baseBytes, err := m.store.EstimateScanBytes(g.id, store.Range{End: store.BaseSequence})
+		return baseBytes - min(baseBytes, receivedBytes), err
+	})
+	startTime := m.getTime()
+	if !errors.Is(err, errNoReservation) || startTime < g.baseFill.nextCountTime {
+		return reservation, err
+	}
+	reservation, missingBytes, err := g.reserveMeasuredBytes(task, class, func() (uint64, error) {
+		return m.store.CountBaseBytes(g.id, cursor)
+	})
+	if missingBytes > 0 && g.baseFill.nextCountTime == 0 {
+		m.options.Logger.Warn("the fill of a clone waits for space, and keeps its source's blocks until then",
+			"group", g.id, "missing_bytes", missingBytes)
+	}
+	g.baseFill.nextCountTime = m.getTime() + countPauseFactor*(m.getTime()-startTime)
+	return reservation, err
+}
+
+// reserveMeasuredBytes calls measureBytes outside the loop.
+func (g *Group) reserveMeasuredBytes(
+	task *eventloop.Task, class capacity.Class, measureBytes func() (uint64, error),
+) (reservation *capacity.Reservation, missingBytes uint64, err error) {
 	m, changeCount := g.manager, g.getChangeCount()
-	var baseBytes uint64
-	var err error
-	task.RunBlocking(func() { baseBytes, err = m.store.EstimateScanBytes(g.id, store.Range{End: store.BaseSequence}) })
+	var sizeBytes uint64
+	task.RunBlocking(func() { sizeBytes, err = measureBytes() })
 	switch {
 	case err != nil:
-		return nil, m.node.CheckStoreError(err)
+		return nil, 0, m.node.CheckStoreError(err)
 	case g.getChangeCount() != changeCount:
-		return nil, ErrReplicaChanged
+		return nil, 0, ErrReplicaChanged
 	}
-	reservation, _ := m.options.Allocator.ReserveBytes(class, baseBytes-min(baseBytes, progress.ReceivedBytes))
-	if reservation == nil {
-		return nil, errNoReservation
+	if reservation, missingBytes = m.options.Allocator.ReserveBytes(class, sizeBytes); reservation == nil {
+		err = errNoReservation
 	}
-	return reservation, nil
+	return reservation, missingBytes, err
 }
 
 // readBaseChunk is the scanRequester of a fill.
