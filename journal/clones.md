@@ -49,9 +49,14 @@ The simulation found these in the first 7,000 seeds with clones.
 - **A pending clone can fail over like any group.** If the owner had never received the record, the report blamed a restored disk. Nothing can be lost before the first client, so the clone is deleted instead.
 - **A base arrives with the first record or in a tick.** A later record also attaches it, and that path sent no confirmation. An idle clone then stayed pending.
 
-A test on real processes found one more.
+Tests on real processes found these.
 
 - **A request can take its snapshot again if the first has disappeared.** A lossy failover removes a pending snapshot, and the second one lacked acknowledged writes. No controller remembers a request between attempts, so the client now lists the source first, and sends its IDs and generations. That also keeps a delayed attempt from following a reused name.
+- **The owner's measurement tells placement the size of a clone.** It takes 2 s, and eight overlapping commands each counted the same free space. The first record now has the size, and a request reserves it while its transactions are in flight.
+- **Only a snapshot makes an overwrite grow the store.** A base pins the source too. Its overwrites were admitted as free, and took the reserve of a full node. A fill also reserved the blocks that the clone had replaced, so a trim did not help it. After a refused estimate, it now counts the index.
+- **The rules for an absent follower suit a pending clone.** They assume that the group serves meanwhile. A dead standby blocked a clone for `rebuild_delay`, and a witness behind a cut link until the link returned.
+
+A fill frees none of the source's replaced blocks before its end, because a pin covers a whole tree. A source that is overwritten whole during the fill therefore needs three times its size. A pin with a first block would free them as the cursor advances. That was not built.
 
 ## Measurements
 

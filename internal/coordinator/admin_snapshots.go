@@ -49,6 +49,9 @@ func (c *Coordinator) CreateSnapshot(task *eventloop.Task, request *epochvolv1.C
 		case countSnapshots(g.record, false) >= maxSnapshotCount:
 			return nil, createError(connect.CodeResourceExhausted, "%s has reached the limit of %d snapshots", request.Target, maxSnapshotCount)
 		}
+		if volume := findTargetVolume(g.record, request.Target); volume != nil && volume.IsDeleting() {
+			return nil, createError(connect.CodeNotFound, "volume %s is being deleted", volume.Name)
+		}
 		if err := checkTargetRestored(g.record, request.Target); err != nil {
 			return nil, err
 		}
@@ -73,6 +76,19 @@ func (c *Coordinator) addSnapshot(next *wire.GroupRecord, name string, tag uint6
 	}
 	next.Snapshots = append(next.Snapshots, snapshot)
 	return snapshot
+}
+
+// checkSnapshotsExpendable refuses a volume with a snapshot outside expendable, unless that is nil.
+func checkSnapshotsExpendable(
+	record *wire.GroupRecord, volume *wire.VolumeRecord, expendable *epochvolv1.SnapshotIds,
+) error {
+	for _, snapshot := range record.Snapshots {
+		isListed := snapshot.SizeBytesByVolume[volume.Id] != 0 && !snapshot.IsForClones
+		if expendable != nil && isListed && !slices.Contains(expendable.Ids, snapshot.RequestId) {
+			return createError(connect.CodeFailedPrecondition, "volume %s has the snapshot %s", volume.Name, snapshot.Name)
+		}
+	}
+	return nil
 }
 
 // countSnapshots counts either the snapshots that the coordinator has taken for clones, or the others.

@@ -317,6 +317,9 @@ func (c *Coordinator) DeleteVolumes(task *eventloop.Task, request *epochvolv1.De
 			if request.RequiresIncompleteRestore && !volume.IsRestoring() {
 				return nil, createError(connect.CodeFailedPrecondition, "volume %s has no incomplete restore", name)
 			}
+			if err := checkSnapshotsExpendable(g.record, volume, request.ExpendableSnapshots); err != nil {
+				return nil, err
+			}
 			if err := checkDeletable(volume, request.Force); err != nil {
 				return nil, err
 			}

@@ -31,7 +31,6 @@ type Controller struct {
 	spec.UnimplementedControllerServer
 	cluster       *client.Client
 	getClaimGroup GetClaimGroupFunc
-	locks         volumeLocks
 	restores      singleflight.Group
 	copyChunks    *semaphore.Weighted
 }
@@ -206,27 +205,27 @@ func (c *Controller) getVolume(ctx context.Context, handleText string) (*epochvo
 func (c *Controller) DeleteVolume(
 	ctx context.Context, request *spec.DeleteVolumeRequest,
 ) (*spec.DeleteVolumeResponse, error) {
-	unlockVolume, err := c.locks.lockVolume(ctx, request.GetVolumeId())
-	if err != nil {
-		return nil, err
-	}
-	defer unlockVolume()
 	volume, err := c.getVolume(ctx, request.GetVolumeId())
 	if isNotFound(err) {
 		return &spec.DeleteVolumeResponse{}, nil
 	} else if err != nil {
 		return nil, err
 	}
-	snapshots, err := c.listSnapshots(ctx, volume.Name)
-	if err != nil {
+	listing, err := c.cluster.ListSnapshots(ctx, &epochvolv1.ListSnapshotsRequest{Target: formatTarget(volume.Name)})
+	if err != nil && !isNotFound(err) {
 		return nil, err
 	}
-	if len(snapshots) > 0 {
-		return nil, status.Errorf(codes.FailedPrecondition, "volume %s is kept until its snapshots are deleted: "+
-			"it has %d, including %s", volume.Name, len(snapshots), snapshots[0].GetName())
+	expendable := &epochvolv1.SnapshotIds{}
+	for _, snapshot := range listing.GetSnapshots() {
+		if !isForOtherVolume(snapshot) {
+			return nil, status.Errorf(codes.FailedPrecondition,
+				"volume %s is kept until its snapshots are deleted, including %s", volume.Name, snapshot.Name)
+		}
+		expendable.Ids = append(expendable.Ids, snapshot.Id)
 	}
+	// Another replica of the driver may take a snapshot after the listing.
 	_, err = c.cluster.DeleteVolumes(ctx, &epochvolv1.DeleteVolumesRequest{
-		Names: []string{volume.Name}, Ids: map[string]string{volume.Name: volume.Id},
+		Names: []string{volume.Name}, Ids: map[string]string{volume.Name: volume.Id}, ExpendableSnapshots: expendable,
 	})
 	if err != nil && !isNotFound(err) {
 		return nil, err

@@ -55,11 +55,6 @@ func (c *Controller) CreateSnapshot(
 			return nil, status.Errorf(codes.InvalidArgument, "VolumeSnapshotClass has the parameter %s, expected none", key)
 		}
 	}
-	unlockVolume, err := c.locks.lockVolume(ctx, request.GetSourceVolumeId())
-	if err != nil {
-		return nil, err
-	}
-	defer unlockVolume()
 	volume, err := c.getVolume(ctx, request.GetSourceVolumeId())
 	if err != nil {
 		return nil, err

@@ -19,6 +19,7 @@ const gracePeriodSeconds = 5
 var eventReasons = map[actionKind]string{
 	actionPlace: "VolumePlacement", actionEvict: "VolumeMoved", actionDelete: "VolumeUnavailable",
 	actionForceDelete: "NodeFenced", actionWarn: "VolumeUnavailable", actionRelease: "NodeFenced",
+	actionRecordRegion: "VolumePlacement",
 }
 
 // executeAction is safe to repeat. Each change of a pod is conditional on its UID, because the
@@ -63,6 +64,8 @@ func (c *Controller) changeObject(ctx context.Context, next action) error {
 		return c.deletePod(ctx, next.pod, 0)
 	case actionRecordHost:
 		return c.annotateVolume(ctx, next.persistentVolume, hostAnnotation, next.host)
+	case actionRecordRegion:
+		return c.annotateVolume(ctx, next.persistentVolume, unschedulableAnnotation, next.placement.Region)
 	case actionWarn, actionRelease:
 	}
 	return nil

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/types"
 	corev1helpers "k8s.io/component-helpers/scheduling/corev1"
 	"k8s.io/component-helpers/scheduling/corev1/nodeaffinity"
+	storagehelpers "k8s.io/component-helpers/storage/volume"
 	"k8s.io/klog/v2"
 )
 
@@ -118,7 +120,8 @@ func (s *state) getNodeRegion(name string) string {
 }
 
 // hasNodeForPod reports whether region has a working node that the selectors and tolerations of pod
-// allow, apart from the controller's own selector. It does not consider free resources.
+// allow, apart from the controller's own selector, and that its bound volumes allow. Only the
+// scheduler considers free resources and other pods.
 func (s *state) hasNodeForPod(region string, pod *corev1.Pod) bool {
 	selector := pod.Spec.NodeSelector
 	if recorded, _ := decodePlacement(pod); recorded.HasSelector {
@@ -137,11 +140,24 @@ func (s *state) hasNodeForPod(region string, pod *corev1.Pod) bool {
 		if !isWorking || node.Spec.Unschedulable || slices.ContainsFunc(node.Spec.Taints, isBlocking) {
 			continue
 		}
-		if isMatching, _ := affinity.Match(node); isMatching { // An invalid term matches no node.
+		isMatching, _ := affinity.Match(node) // An invalid term matches no node.
+		if isMatching && s.canMountVolumes(node, pod) {
 			return true
 		}
 	}
 	return false
+}
+
+// canMountVolumes reports whether node has the node affinity of each PersistentVolume of pod.
+func (s *state) canMountVolumes(node *corev1.Node, pod *corev1.Pod) bool {
+	return !slices.ContainsFunc(listClaimNames(pod), func(name string) bool {
+		claim := s.claims[types.NamespacedName{Namespace: pod.Namespace, Name: name}]
+		if claim == nil {
+			return false
+		}
+		persistentVolume := s.persistentVolumes[claim.Spec.VolumeName]
+		return persistentVolume != nil && storagehelpers.CheckNodeAffinity(persistentVolume, node.Labels) != nil
+	})
 }
 
 func isTolerated(tolerations []corev1.Toleration, taint corev1.Taint) bool {

@@ -1,6 +1,7 @@
 package podrecovery
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,6 +19,8 @@ const (
 	skewTimeout = 10 * time.Second
 	// deletionTimeout is how long a live kubelet has to remove a pod whose mount has failed.
 	deletionTimeout = 30 * time.Second
+	// schedulingTimeout is how long a pod waits for a node in its volume's region.
+	schedulingTimeout = 20 * time.Second
 )
 
 type actionKind string
@@ -35,6 +38,8 @@ const (
 	actionWarn actionKind = "warn"
 	// actionRecordHost sets hostAnnotation.
 	actionRecordHost actionKind = "record-host"
+	// actionRecordRegion sets unschedulableAnnotation to placement.Region.
+	actionRecordRegion actionKind = "record-region"
 	// actionRelease fences a host that has no pod with the volume.
 	actionRelease actionKind = "release"
 )
@@ -59,7 +64,7 @@ func (a action) getKey() string {
 	if a.pod != nil {
 		return fmt.Sprintf("%s pod %s/%s %s", a.kind, a.pod.Namespace, a.pod.Name, a.pod.UID)
 	}
-	return fmt.Sprintf("%s volume %s host %s", a.kind, a.persistentVolume.Name, a.host)
+	return fmt.Sprintf("%s volume %s %s", a.kind, a.persistentVolume.Name, cmp.Or(a.host, a.placement.Region))
 }
 
 // planner is one pass.
@@ -96,6 +101,7 @@ func planActions(s *state) []action {
 	for _, persistentVolume := range s.persistentVolumes {
 		if handle, isOwn := getHandle(persistentVolume); isOwn {
 			p.planRelease(persistentVolume, s.volumes[handle])
+			p.planRegionReset(persistentVolume, s.volumes[handle])
 		}
 	}
 	return p.actions
@@ -103,10 +109,14 @@ func planActions(s *state) []action {
 
 // chooseRegion returns the owner's region, or "" if that has no node for pod.
 func (s *state) chooseRegion(pod *corev1.Pod, volumes []podVolume) string {
-	if region := getOwnerRegion(volumes); s.hasNodeForPod(region, pod) {
-		return region
+	region := getOwnerRegion(volumes)
+	hasFailedThere := func(used podVolume) bool {
+		return used.persistentVolume != nil && used.persistentVolume.Annotations[unschedulableAnnotation] == region
 	}
-	return ""
+	if slices.ContainsFunc(volumes, hasFailedThere) || !s.hasNodeForPod(region, pod) {
+		return ""
+	}
+	return region
 }
 
 func (p *planner) planPlacement(pod *corev1.Pod, volumes []podVolume) {
@@ -251,10 +261,29 @@ func (p *planner) listFencedNames(pod *corev1.Pod, volumes []podVolume) (names [
 // planUnscheduledPod deletes a pod whose selector is outdated, because a selector cannot be changed.
 func (p *planner) planUnscheduledPod(pod *corev1.Pod, volumes []podVolume) {
 	recorded, _ := decodePlacement(pod)
-	isOutdated := recorded.HasSelector && p.chooseRegion(pod, volumes) != recorded.Region
-	if isOutdated && isReplaceable(pod) && pod.DeletionTimestamp == nil {
+	if !recorded.HasSelector || !isReplaceable(pod) || pod.DeletionTimestamp != nil {
+		return
+	}
+	// The scheduler also refuses a pod while its claim is unbound, or another pod has that.
+	isUnusable := func(used podVolume) bool {
+		return used.persistentVolume == nil || len(p.users[used.persistentVolume.Name]) > 0
+	}
+	if p.chooseRegion(pod, volumes) != recorded.Region {
 		message := fmt.Sprintf("Region %s no longer has both the pod's volume and a node for it", recorded.Region)
 		p.actions = append(p.actions, action{kind: actionDelete, delay: skewTimeout, pod: pod, message: message})
+	} else if isUnschedulable(pod) && !slices.ContainsFunc(volumes, isUnusable) {
+		p.actions = append(p.actions, action{
+			kind: actionRecordRegion, delay: schedulingTimeout, persistentVolume: volumes[0].persistentVolume,
+			placement: placement{Region: recorded.Region},
+			message:   fmt.Sprintf("No node of region %s fits the pod, so its replacement may run in any region", recorded.Region),
+		})
+	}
+}
+
+// planRegionReset lets the pod of volume, which may be nil, follow it again after a move or a failover.
+func (p *planner) planRegionReset(persistentVolume *corev1.PersistentVolume, volume *epochvolv1.Volume) {
+	if region := persistentVolume.Annotations[unschedulableAnnotation]; region != "" && volume != nil && volume.Region != region {
+		p.actions = append(p.actions, action{kind: actionRecordRegion, persistentVolume: persistentVolume})
 	}
 }
 
@@ -266,7 +295,8 @@ func (p *planner) planEviction(pod *corev1.Pod, volumes []podVolume) {
 	}
 	isMoving := func(used podVolume) bool { return !used.volume.GetIsServing() || used.volume.TargetRegion != "" }
 	recorded, isRecorded := decodePlacement(pod)
-	if !isRecorded || recorded.Region == region || slices.ContainsFunc(volumes, isMoving) || !p.hasNodeForPod(region, pod) {
+	if !isRecorded || recorded.Region == region || slices.ContainsFunc(volumes, isMoving) ||
+		p.chooseRegion(pod, volumes) == "" {
 		return
 	}
 	message := fmt.Sprintf("Volume %s is served in region %s", volumes[0].volume.Name, region)

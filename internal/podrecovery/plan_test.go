@@ -110,6 +110,20 @@ var changes = map[string]func(*fixture){
 		f.pod.Annotations, f.pod.Spec.NodeSelector, f.pod.Spec.NodeName = nil, nil, ""
 		f.pod.Spec.SchedulingGates = []corev1.PodSchedulingGate{{Name: placementName}}
 	},
+	"unschedulable": func(f *fixture) {
+		f.pod.Spec.NodeName, f.pod.Status.Phase = "", corev1.PodPending
+		f.pod.Status.Conditions = []corev1.PodCondition{{Type: corev1.PodScheduled, Reason: corev1.PodReasonUnschedulable}}
+	},
+	"east-refused": func(f *fixture) { f.persistentVolume.Annotations[unschedulableAnnotation] = "east" },
+	"west-refused": func(f *fixture) { f.persistentVolume.Annotations[unschedulableAnnotation] = "west" },
+	"east-volume": func(f *fixture) {
+		requirement := corev1.NodeSelectorRequirement{
+			Key: corev1.LabelTopologyRegion, Operator: corev1.NodeSelectorOpIn, Values: []string{"east"},
+		}
+		f.persistentVolume.Spec.NodeAffinity = &corev1.VolumeNodeAffinity{Required: &corev1.NodeSelector{
+			NodeSelectorTerms: []corev1.NodeSelectorTerm{{MatchExpressions: []corev1.NodeSelectorRequirement{requirement}}},
+		}}
+	},
 	"neighbor": func(f *fixture) {
 		neighbor := f.pod.DeepCopy()
 		neighbor.Annotations[placementName] = `{"region":"west","generations":{"db":2}}`
@@ -172,6 +186,16 @@ func TestPlanActions(t *testing.T) {
 		"moved west-tainted": "",
 		"moved unscheduled":  "delete after 10s",
 		"on-west detached":   "",
+
+		"moved east-volume":          "",
+		"gated moved east-volume":    "place",
+		"unscheduled":                "",
+		"unschedulable":              "record-region east after 20s",
+		"unschedulable bare":         "",
+		"unschedulable east-refused": "delete after 10s",
+		"gated east-refused":         "place",
+		"moved west-refused":         "",
+		"moved east-refused":         "evict, record-region",
 
 		"gated":                         "place east selector",
 		"gated failover":                "place west selector",

@@ -27,6 +27,9 @@ const (
 	placementName = csi.DriverName + "/placement"
 	// hostAnnotation of a PersistentVolume names the last node of this cluster that held the volume.
 	hostAnnotation = csi.DriverName + "/host"
+	// unschedulableAnnotation of a PersistentVolume names the owner's region if the scheduler has found
+	// no node there for the volume's pod. It is emptied once the volume has left that region.
+	unschedulableAnnotation = csi.DriverName + "/unschedulable-region"
 	// failoversAnnotation of a PersistentVolume has the state of each report that has had its Event.
 	failoversAnnotation = csi.DriverName + "/failovers"
 )
@@ -146,6 +149,12 @@ func getOwnerRegion(volumes []podVolume) (region string) {
 		region = cmp.Or(region, used.region)
 	}
 	return region
+}
+
+func isUnschedulable(pod *corev1.Pod) bool {
+	return slices.ContainsFunc(pod.Status.Conditions, func(condition corev1.PodCondition) bool {
+		return condition.Type == corev1.PodScheduled && condition.Reason == corev1.PodReasonUnschedulable
+	})
 }
 
 func isGated(pod *corev1.Pod) bool {

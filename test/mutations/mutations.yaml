@@ -3473,6 +3473,56 @@
     - file: internal/csi/sources.go
       old: "if source.Tenant != creation.Tenant {"
       new: "if false {"
+- name: clone-without-size
+  rule: Placement counts a clone from its first record
+  test: TestCloneRequestsShareTheFreeSpace
+  edits:
+    - file: internal/coordinator/placement/fleet.go
+      old: "1, int64(clone.DataBytes)"
+      new: "0, 0"
+- name: clone-without-reservation
+  rule: Overlapping requests for clones share the free space
+  test: TestCloneRequestsShareTheFreeSpace
+  edits:
+    - file: internal/coordinator/clone_records.go
+      old: "reservedBytes += other.sizeBytes"
+      new: "reservedBytes += 0"
+- name: clone-awaits-dead-standby
+  rule: A pending clone replaces a silent standby
+  test: TestCloneReplacesItsDeadStandby
+  edits:
+    - file: internal/coordinator/reconciler/standby_node.go
+      old: "return p.IsPendingClone &&"
+      new: "return false &&"
+- name: clone-awaits-unreachable-witness
+  rule: A pending clone awaits no follower that its owner cannot reach
+  test: TestCloneDoesNotAwaitUnreachableWitness
+  edits:
+    - file: internal/coordinator/clones.go
+      old: " < reconciler.WitnessTimeout"
+      new: " > -reconciler.WitnessTimeout"
+- name: base-overwrite-is-free
+  rule: An overwrite of a block that a base needs is growth
+  package: ./internal/store
+  test: TestOverwriteOfBaseBlockIsGrowthInItsSource
+  edits:
+    - file: internal/store/base.go
+      old: "r != nil && r.hasLayerPins {"
+      new: "r != nil && false {"
+- name: deletion-takes-new-snapshot
+  rule: A conditional deletion takes no snapshot that its caller has not listed
+  test: TestDeletionTakesNoUnexpectedSnapshot
+  edits:
+    - file: internal/coordinator/admin_snapshots.go
+      old: "if expendable != nil && isListed"
+      new: "if false && isListed"
+- name: snapshot-of-deleting-volume
+  rule: A volume that is being deleted gets no snapshot
+  test: TestDeletionTakesNoUnexpectedSnapshot
+  edits:
+    - file: internal/coordinator/admin_snapshots.go
+      old: "volume != nil && volume.IsDeleting() {"
+      new: "volume != nil && false {"
 - name: rebuilt-clone-pending
   rule: A rebuild of the quorum leaves no clone pending
   test: TestRebuildDoesNotAbandonServedClone

@@ -1503,8 +1503,10 @@ type DeleteVolumesRequest struct {
 	Force bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
 	// A volume without restore_source is the error `failed_precondition`.
 	RequiresIncompleteRestore bool `protobuf:"varint,390,opt,name=requires_incomplete_restore,json=requiresIncompleteRestore,proto3" json:"requires_incomplete_restore,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// If present, a volume with any other snapshot is the error `failed_precondition`.
+	ExpendableSnapshots *SnapshotIds `protobuf:"bytes,400,opt,name=expendable_snapshots,json=expendableSnapshots,proto3" json:"expendable_snapshots,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *DeleteVolumesRequest) Reset() {
@@ -1572,6 +1574,58 @@ func (x *DeleteVolumesRequest) GetRequiresIncompleteRestore() bool {
 	return false
 }
 
+func (x *DeleteVolumesRequest) GetExpendableSnapshots() *SnapshotIds {
+	if x != nil {
+		return x.ExpendableSnapshots
+	}
+	return nil
+}
+
+type SnapshotIds struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is a Snapshot.id.
+	Ids           []uint64 `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotIds) Reset() {
+	*x = SnapshotIds{}
+	mi := &file_epochvol_v1_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotIds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotIds) ProtoMessage() {}
+
+func (x *SnapshotIds) ProtoReflect() protoreflect.Message {
+	mi := &file_epochvol_v1_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotIds.ProtoReflect.Descriptor instead.
+func (*SnapshotIds) Descriptor() ([]byte, []int) {
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SnapshotIds) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 type DeleteVolumesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The names that were skipped, because they now have another ID.
@@ -1582,7 +1636,7 @@ type DeleteVolumesResponse struct {
 
 func (x *DeleteVolumesResponse) Reset() {
 	*x = DeleteVolumesResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[15]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1648,7 @@ func (x *DeleteVolumesResponse) String() string {
 func (*DeleteVolumesResponse) ProtoMessage() {}
 
 func (x *DeleteVolumesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[15]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1661,7 @@ func (x *DeleteVolumesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVolumesResponse.ProtoReflect.Descriptor instead.
 func (*DeleteVolumesResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeleteVolumesResponse) GetSkippedNames() []string {
@@ -1629,7 +1683,7 @@ type ResizeVolumeRequest struct {
 
 func (x *ResizeVolumeRequest) Reset() {
 	*x = ResizeVolumeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[16]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1695,7 @@ func (x *ResizeVolumeRequest) String() string {
 func (*ResizeVolumeRequest) ProtoMessage() {}
 
 func (x *ResizeVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[16]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1708,7 @@ func (x *ResizeVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeVolumeRequest.ProtoReflect.Descriptor instead.
 func (*ResizeVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ResizeVolumeRequest) GetName() string {
@@ -1687,7 +1741,7 @@ type ResizeVolumeResponse struct {
 
 func (x *ResizeVolumeResponse) Reset() {
 	*x = ResizeVolumeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[17]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1753,7 @@ func (x *ResizeVolumeResponse) String() string {
 func (*ResizeVolumeResponse) ProtoMessage() {}
 
 func (x *ResizeVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[17]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1766,7 @@ func (x *ResizeVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeVolumeResponse.ProtoReflect.Descriptor instead.
 func (*ResizeVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ResizeVolumeResponse) GetWarnings() []string {
@@ -1731,7 +1785,7 @@ type VerifyVolumeRequest struct {
 
 func (x *VerifyVolumeRequest) Reset() {
 	*x = VerifyVolumeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[18]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1797,7 @@ func (x *VerifyVolumeRequest) String() string {
 func (*VerifyVolumeRequest) ProtoMessage() {}
 
 func (x *VerifyVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[18]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1810,7 @@ func (x *VerifyVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyVolumeRequest.ProtoReflect.Descriptor instead.
 func (*VerifyVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VerifyVolumeRequest) GetName() string {
@@ -1788,7 +1842,7 @@ type VerifyVolumeResponse struct {
 
 func (x *VerifyVolumeResponse) Reset() {
 	*x = VerifyVolumeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[19]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1854,7 @@ func (x *VerifyVolumeResponse) String() string {
 func (*VerifyVolumeResponse) ProtoMessage() {}
 
 func (x *VerifyVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[19]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1867,7 @@ func (x *VerifyVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyVolumeResponse.ProtoReflect.Descriptor instead.
 func (*VerifyVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VerifyVolumeResponse) GetIsIdentical() bool {
@@ -1905,7 +1959,7 @@ type CopyDifference struct {
 
 func (x *CopyDifference) Reset() {
 	*x = CopyDifference{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[20]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1917,7 +1971,7 @@ func (x *CopyDifference) String() string {
 func (*CopyDifference) ProtoMessage() {}
 
 func (x *CopyDifference) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[20]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1930,7 +1984,7 @@ func (x *CopyDifference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyDifference.ProtoReflect.Descriptor instead.
 func (*CopyDifference) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CopyDifference) GetNode() string {
@@ -1968,7 +2022,7 @@ type MoveVolumesRequest struct {
 
 func (x *MoveVolumesRequest) Reset() {
 	*x = MoveVolumesRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[21]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2034,7 @@ func (x *MoveVolumesRequest) String() string {
 func (*MoveVolumesRequest) ProtoMessage() {}
 
 func (x *MoveVolumesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[21]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2047,7 @@ func (x *MoveVolumesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveVolumesRequest.ProtoReflect.Descriptor instead.
 func (*MoveVolumesRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MoveVolumesRequest) GetRequestId() uint64 {
@@ -2048,7 +2102,7 @@ type TenantFailback struct {
 
 func (x *TenantFailback) Reset() {
 	*x = TenantFailback{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[22]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2114,7 @@ func (x *TenantFailback) String() string {
 func (*TenantFailback) ProtoMessage() {}
 
 func (x *TenantFailback) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[22]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2127,7 @@ func (x *TenantFailback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantFailback.ProtoReflect.Descriptor instead.
 func (*TenantFailback) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TenantFailback) GetRegion() string {
@@ -2099,7 +2153,7 @@ type MoveVolumesResponse struct {
 
 func (x *MoveVolumesResponse) Reset() {
 	*x = MoveVolumesResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[23]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2165,7 @@ func (x *MoveVolumesResponse) String() string {
 func (*MoveVolumesResponse) ProtoMessage() {}
 
 func (x *MoveVolumesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[23]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2178,7 @@ func (x *MoveVolumesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveVolumesResponse.ProtoReflect.Descriptor instead.
 func (*MoveVolumesResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MoveVolumesResponse) GetNames() []string {
@@ -2155,7 +2209,7 @@ type PromoteVolumeRequest struct {
 
 func (x *PromoteVolumeRequest) Reset() {
 	*x = PromoteVolumeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[24]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2221,7 @@ func (x *PromoteVolumeRequest) String() string {
 func (*PromoteVolumeRequest) ProtoMessage() {}
 
 func (x *PromoteVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[24]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2234,7 @@ func (x *PromoteVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteVolumeRequest.ProtoReflect.Descriptor instead.
 func (*PromoteVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PromoteVolumeRequest) GetName() string {
@@ -2245,7 +2299,7 @@ type PromoteVolumeResponse struct {
 
 func (x *PromoteVolumeResponse) Reset() {
 	*x = PromoteVolumeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[25]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2311,7 @@ func (x *PromoteVolumeResponse) String() string {
 func (*PromoteVolumeResponse) ProtoMessage() {}
 
 func (x *PromoteVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[25]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2324,7 @@ func (x *PromoteVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteVolumeResponse.ProtoReflect.Descriptor instead.
 func (*PromoteVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PromoteVolumeResponse) GetFailover() *Failover {
@@ -2309,7 +2363,7 @@ type PromotionOutcome struct {
 
 func (x *PromotionOutcome) Reset() {
 	*x = PromotionOutcome{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[26]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2375,7 @@ func (x *PromotionOutcome) String() string {
 func (*PromotionOutcome) ProtoMessage() {}
 
 func (x *PromotionOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[26]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2388,7 @@ func (x *PromotionOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromotionOutcome.ProtoReflect.Descriptor instead.
 func (*PromotionOutcome) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PromotionOutcome) GetLastSurvivingSequence() uint64 {
@@ -2420,7 +2474,7 @@ type Failover struct {
 
 func (x *Failover) Reset() {
 	*x = Failover{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[27]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +2486,7 @@ func (x *Failover) String() string {
 func (*Failover) ProtoMessage() {}
 
 func (x *Failover) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[27]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2499,7 @@ func (x *Failover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failover.ProtoReflect.Descriptor instead.
 func (*Failover) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Failover) GetVolume() string {
@@ -2661,7 +2715,7 @@ type ListFailoversRequest struct {
 
 func (x *ListFailoversRequest) Reset() {
 	*x = ListFailoversRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[28]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2673,7 +2727,7 @@ func (x *ListFailoversRequest) String() string {
 func (*ListFailoversRequest) ProtoMessage() {}
 
 func (x *ListFailoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[28]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2686,7 +2740,7 @@ func (x *ListFailoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFailoversRequest.ProtoReflect.Descriptor instead.
 func (*ListFailoversRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListFailoversRequest) GetName() string {
@@ -2705,7 +2759,7 @@ type ListFailoversResponse struct {
 
 func (x *ListFailoversResponse) Reset() {
 	*x = ListFailoversResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[29]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2771,7 @@ func (x *ListFailoversResponse) String() string {
 func (*ListFailoversResponse) ProtoMessage() {}
 
 func (x *ListFailoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[29]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2784,7 @@ func (x *ListFailoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFailoversResponse.ProtoReflect.Descriptor instead.
 func (*ListFailoversResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListFailoversResponse) GetFailovers() []*Failover {
@@ -2766,7 +2820,7 @@ type LostWrite struct {
 
 func (x *LostWrite) Reset() {
 	*x = LostWrite{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[30]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +2832,7 @@ func (x *LostWrite) String() string {
 func (*LostWrite) ProtoMessage() {}
 
 func (x *LostWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[30]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +2845,7 @@ func (x *LostWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostWrite.ProtoReflect.Descriptor instead.
 func (*LostWrite) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LostWrite) GetSequence() uint64 {
@@ -2887,7 +2941,7 @@ type ListLostWritesRequest struct {
 
 func (x *ListLostWritesRequest) Reset() {
 	*x = ListLostWritesRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[31]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +2953,7 @@ func (x *ListLostWritesRequest) String() string {
 func (*ListLostWritesRequest) ProtoMessage() {}
 
 func (x *ListLostWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[31]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +2966,7 @@ func (x *ListLostWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostWritesRequest.ProtoReflect.Descriptor instead.
 func (*ListLostWritesRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListLostWritesRequest) GetName() string {
@@ -2961,7 +3015,7 @@ type ListLostWritesResponse struct {
 
 func (x *ListLostWritesResponse) Reset() {
 	*x = ListLostWritesResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[32]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2973,7 +3027,7 @@ func (x *ListLostWritesResponse) String() string {
 func (*ListLostWritesResponse) ProtoMessage() {}
 
 func (x *ListLostWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[32]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2986,7 +3040,7 @@ func (x *ListLostWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostWritesResponse.ProtoReflect.Descriptor instead.
 func (*ListLostWritesResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListLostWritesResponse) GetLostWrites() []*LostWrite {
@@ -3022,7 +3076,7 @@ type AddLostWritesRequest struct {
 
 func (x *AddLostWritesRequest) Reset() {
 	*x = AddLostWritesRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[33]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3034,7 +3088,7 @@ func (x *AddLostWritesRequest) String() string {
 func (*AddLostWritesRequest) ProtoMessage() {}
 
 func (x *AddLostWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[33]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3047,7 +3101,7 @@ func (x *AddLostWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLostWritesRequest.ProtoReflect.Descriptor instead.
 func (*AddLostWritesRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AddLostWritesRequest) GetName() string {
@@ -3109,7 +3163,7 @@ type AddLostWritesResponse struct {
 
 func (x *AddLostWritesResponse) Reset() {
 	*x = AddLostWritesResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[34]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3175,7 @@ func (x *AddLostWritesResponse) String() string {
 func (*AddLostWritesResponse) ProtoMessage() {}
 
 func (x *AddLostWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[34]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3188,7 @@ func (x *AddLostWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLostWritesResponse.ProtoReflect.Descriptor instead.
 func (*AddLostWritesResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AddLostWritesResponse) GetIsStored() bool {
@@ -3164,7 +3218,7 @@ type Region struct {
 
 func (x *Region) Reset() {
 	*x = Region{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[35]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3176,7 +3230,7 @@ func (x *Region) String() string {
 func (*Region) ProtoMessage() {}
 
 func (x *Region) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[35]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3189,7 +3243,7 @@ func (x *Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Region.ProtoReflect.Descriptor instead.
 func (*Region) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Region) GetName() string {
@@ -3273,7 +3327,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[36]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3285,7 +3339,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[36]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3298,7 +3352,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Node) GetName() string {
@@ -3433,7 +3487,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[37]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3445,7 +3499,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[37]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3458,7 +3512,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Link) GetFromRegion() string {
@@ -3497,7 +3551,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[38]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3509,7 +3563,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[38]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3522,7 +3576,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 type GetStatusResponse struct {
@@ -3568,7 +3622,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[39]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3580,7 +3634,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[39]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3593,7 +3647,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetStatusResponse) GetActiveController() string {
@@ -3764,7 +3818,7 @@ type Controller struct {
 
 func (x *Controller) Reset() {
 	*x = Controller{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[40]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3776,7 +3830,7 @@ func (x *Controller) String() string {
 func (*Controller) ProtoMessage() {}
 
 func (x *Controller) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[40]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3789,7 +3843,7 @@ func (x *Controller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Controller.ProtoReflect.Descriptor instead.
 func (*Controller) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Controller) GetName() string {
@@ -3834,7 +3888,7 @@ type LagBreach struct {
 
 func (x *LagBreach) Reset() {
 	*x = LagBreach{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[41]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3846,7 +3900,7 @@ func (x *LagBreach) String() string {
 func (*LagBreach) ProtoMessage() {}
 
 func (x *LagBreach) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[41]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3859,7 +3913,7 @@ func (x *LagBreach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagBreach.ProtoReflect.Descriptor instead.
 func (*LagBreach) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LagBreach) GetTime() *timestamppb.Timestamp {
@@ -3897,7 +3951,7 @@ type VolumeActivity struct {
 
 func (x *VolumeActivity) Reset() {
 	*x = VolumeActivity{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[42]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3909,7 +3963,7 @@ func (x *VolumeActivity) String() string {
 func (*VolumeActivity) ProtoMessage() {}
 
 func (x *VolumeActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[42]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3922,7 +3976,7 @@ func (x *VolumeActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeActivity.ProtoReflect.Descriptor instead.
 func (*VolumeActivity) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *VolumeActivity) GetName() string {
@@ -3982,7 +4036,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[43]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3994,7 +4048,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[43]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4007,7 +4061,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Snapshot) GetName() string {
@@ -4094,7 +4148,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[44]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4106,7 +4160,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[44]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4119,7 +4173,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CreateSnapshotRequest) GetRequestId() uint64 {
@@ -4153,7 +4207,7 @@ type CreateSnapshotResponse struct {
 
 func (x *CreateSnapshotResponse) Reset() {
 	*x = CreateSnapshotResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[45]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4165,7 +4219,7 @@ func (x *CreateSnapshotResponse) String() string {
 func (*CreateSnapshotResponse) ProtoMessage() {}
 
 func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[45]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4178,7 +4232,7 @@ func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *CreateSnapshotResponse) GetId() uint64 {
@@ -4198,7 +4252,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[46]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4210,7 +4264,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[46]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4223,7 +4277,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListSnapshotsRequest) GetTarget() string {
@@ -4242,7 +4296,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[47]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4254,7 +4308,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[47]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4267,7 +4321,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -4292,7 +4346,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[48]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4304,7 +4358,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[48]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4317,7 +4371,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *DeleteSnapshotRequest) GetTarget() string {
@@ -4356,7 +4410,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[49]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4368,7 +4422,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[49]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4381,7 +4435,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 type UpdateDrillRequest struct {
@@ -4402,7 +4456,7 @@ type UpdateDrillRequest struct {
 
 func (x *UpdateDrillRequest) Reset() {
 	*x = UpdateDrillRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[50]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4414,7 +4468,7 @@ func (x *UpdateDrillRequest) String() string {
 func (*UpdateDrillRequest) ProtoMessage() {}
 
 func (x *UpdateDrillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[50]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4427,7 +4481,7 @@ func (x *UpdateDrillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateDrillRequest.ProtoReflect.Descriptor instead.
 func (*UpdateDrillRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *UpdateDrillRequest) GetTarget() string {
@@ -4484,7 +4538,7 @@ type UpdateDrillResponse struct {
 
 func (x *UpdateDrillResponse) Reset() {
 	*x = UpdateDrillResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[51]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4496,7 +4550,7 @@ func (x *UpdateDrillResponse) String() string {
 func (*UpdateDrillResponse) ProtoMessage() {}
 
 func (x *UpdateDrillResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[51]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4509,7 +4563,7 @@ func (x *UpdateDrillResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateDrillResponse.ProtoReflect.Descriptor instead.
 func (*UpdateDrillResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *UpdateDrillResponse) GetUris() map[string]string {
@@ -4585,7 +4639,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[52]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4597,7 +4651,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[52]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4610,7 +4664,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *AddNodeRequest) GetName() string {
@@ -4670,7 +4724,7 @@ type AddNodeResponse struct {
 
 func (x *AddNodeResponse) Reset() {
 	*x = AddNodeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[53]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4682,7 +4736,7 @@ func (x *AddNodeResponse) String() string {
 func (*AddNodeResponse) ProtoMessage() {}
 
 func (x *AddNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[53]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4695,7 +4749,7 @@ func (x *AddNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeResponse.ProtoReflect.Descriptor instead.
 func (*AddNodeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 type DrainNodeRequest struct {
@@ -4714,7 +4768,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[54]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4726,7 +4780,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[54]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4739,7 +4793,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -4785,7 +4839,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[55]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4797,7 +4851,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[55]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4810,7 +4864,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 type RemoveNodeRequest struct {
@@ -4826,7 +4880,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[56]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4838,7 +4892,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[56]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4851,7 +4905,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -4883,7 +4937,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[57]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4895,7 +4949,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[57]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4908,7 +4962,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 type RebuildQuorumRequest struct {
@@ -4923,7 +4977,7 @@ type RebuildQuorumRequest struct {
 
 func (x *RebuildQuorumRequest) Reset() {
 	*x = RebuildQuorumRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[58]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4935,7 +4989,7 @@ func (x *RebuildQuorumRequest) String() string {
 func (*RebuildQuorumRequest) ProtoMessage() {}
 
 func (x *RebuildQuorumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[58]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4948,7 +5002,7 @@ func (x *RebuildQuorumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildQuorumRequest.ProtoReflect.Descriptor instead.
 func (*RebuildQuorumRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RebuildQuorumRequest) GetRequestId() uint64 {
@@ -4976,7 +5030,7 @@ type RebuildQuorumResponse struct {
 
 func (x *RebuildQuorumResponse) Reset() {
 	*x = RebuildQuorumResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[59]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4988,7 +5042,7 @@ func (x *RebuildQuorumResponse) String() string {
 func (*RebuildQuorumResponse) ProtoMessage() {}
 
 func (x *RebuildQuorumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[59]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5001,7 +5055,7 @@ func (x *RebuildQuorumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildQuorumResponse.ProtoReflect.Descriptor instead.
 func (*RebuildQuorumResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RebuildQuorumResponse) GetVolumeCount() uint32 {
@@ -5052,7 +5106,7 @@ type UpdateVolumeRequest struct {
 
 func (x *UpdateVolumeRequest) Reset() {
 	*x = UpdateVolumeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[60]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5064,7 +5118,7 @@ func (x *UpdateVolumeRequest) String() string {
 func (*UpdateVolumeRequest) ProtoMessage() {}
 
 func (x *UpdateVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[60]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5077,7 +5131,7 @@ func (x *UpdateVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateVolumeRequest.ProtoReflect.Descriptor instead.
 func (*UpdateVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *UpdateVolumeRequest) GetRequestId() uint64 {
@@ -5192,7 +5246,7 @@ type RestoreCompletion struct {
 
 func (x *RestoreCompletion) Reset() {
 	*x = RestoreCompletion{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[61]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5204,7 +5258,7 @@ func (x *RestoreCompletion) String() string {
 func (*RestoreCompletion) ProtoMessage() {}
 
 func (x *RestoreCompletion) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[61]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5217,7 +5271,7 @@ func (x *RestoreCompletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreCompletion.ProtoReflect.Descriptor instead.
 func (*RestoreCompletion) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *RestoreCompletion) GetVolumeId() string {
@@ -5252,7 +5306,7 @@ type UpdateVolumeResponse struct {
 
 func (x *UpdateVolumeResponse) Reset() {
 	*x = UpdateVolumeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[62]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5264,7 +5318,7 @@ func (x *UpdateVolumeResponse) String() string {
 func (*UpdateVolumeResponse) ProtoMessage() {}
 
 func (x *UpdateVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[62]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5277,7 +5331,7 @@ func (x *UpdateVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateVolumeResponse.ProtoReflect.Descriptor instead.
 func (*UpdateVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *UpdateVolumeResponse) GetWarnings() []string {
@@ -5316,7 +5370,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[63]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5328,7 +5382,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[63]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5341,7 +5395,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Tenant) GetName() string {
@@ -5423,7 +5477,7 @@ type CreateTenantRequest struct {
 
 func (x *CreateTenantRequest) Reset() {
 	*x = CreateTenantRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[64]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5435,7 +5489,7 @@ func (x *CreateTenantRequest) String() string {
 func (*CreateTenantRequest) ProtoMessage() {}
 
 func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[64]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5448,7 +5502,7 @@ func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantRequest.ProtoReflect.Descriptor instead.
 func (*CreateTenantRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{64}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *CreateTenantRequest) GetRequestId() uint64 {
@@ -5495,7 +5549,7 @@ type CreateTenantResponse struct {
 
 func (x *CreateTenantResponse) Reset() {
 	*x = CreateTenantResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[65]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5507,7 +5561,7 @@ func (x *CreateTenantResponse) String() string {
 func (*CreateTenantResponse) ProtoMessage() {}
 
 func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[65]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5520,7 +5574,7 @@ func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantResponse.ProtoReflect.Descriptor instead.
 func (*CreateTenantResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{65}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *CreateTenantResponse) GetWarnings() []string {
@@ -5538,7 +5592,7 @@ type ListTenantsRequest struct {
 
 func (x *ListTenantsRequest) Reset() {
 	*x = ListTenantsRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[66]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5550,7 +5604,7 @@ func (x *ListTenantsRequest) String() string {
 func (*ListTenantsRequest) ProtoMessage() {}
 
 func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[66]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5563,7 +5617,7 @@ func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsRequest.ProtoReflect.Descriptor instead.
 func (*ListTenantsRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{66}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{67}
 }
 
 type ListTenantsResponse struct {
@@ -5575,7 +5629,7 @@ type ListTenantsResponse struct {
 
 func (x *ListTenantsResponse) Reset() {
 	*x = ListTenantsResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[67]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5587,7 +5641,7 @@ func (x *ListTenantsResponse) String() string {
 func (*ListTenantsResponse) ProtoMessage() {}
 
 func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[67]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5600,7 +5654,7 @@ func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsResponse.ProtoReflect.Descriptor instead.
 func (*ListTenantsResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{67}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ListTenantsResponse) GetTenants() []*Tenant {
@@ -5625,7 +5679,7 @@ type UpdateTenantRequest struct {
 
 func (x *UpdateTenantRequest) Reset() {
 	*x = UpdateTenantRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[68]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5637,7 +5691,7 @@ func (x *UpdateTenantRequest) String() string {
 func (*UpdateTenantRequest) ProtoMessage() {}
 
 func (x *UpdateTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[68]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5650,7 +5704,7 @@ func (x *UpdateTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateTenantRequest.ProtoReflect.Descriptor instead.
 func (*UpdateTenantRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{68}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *UpdateTenantRequest) GetRequestId() uint64 {
@@ -5697,7 +5751,7 @@ type UpdateTenantResponse struct {
 
 func (x *UpdateTenantResponse) Reset() {
 	*x = UpdateTenantResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[69]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5709,7 +5763,7 @@ func (x *UpdateTenantResponse) String() string {
 func (*UpdateTenantResponse) ProtoMessage() {}
 
 func (x *UpdateTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[69]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5722,7 +5776,7 @@ func (x *UpdateTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateTenantResponse.ProtoReflect.Descriptor instead.
 func (*UpdateTenantResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{69}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *UpdateTenantResponse) GetWarnings() []string {
@@ -5743,7 +5797,7 @@ type DeleteTenantRequest struct {
 
 func (x *DeleteTenantRequest) Reset() {
 	*x = DeleteTenantRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[70]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5755,7 +5809,7 @@ func (x *DeleteTenantRequest) String() string {
 func (*DeleteTenantRequest) ProtoMessage() {}
 
 func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[70]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5768,7 +5822,7 @@ func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenantRequest.ProtoReflect.Descriptor instead.
 func (*DeleteTenantRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{70}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *DeleteTenantRequest) GetRequestId() uint64 {
@@ -5793,7 +5847,7 @@ type DeleteTenantResponse struct {
 
 func (x *DeleteTenantResponse) Reset() {
 	*x = DeleteTenantResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[71]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5805,7 +5859,7 @@ func (x *DeleteTenantResponse) String() string {
 func (*DeleteTenantResponse) ProtoMessage() {}
 
 func (x *DeleteTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[71]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5818,7 +5872,7 @@ func (x *DeleteTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenantResponse.ProtoReflect.Descriptor instead.
 func (*DeleteTenantResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{71}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{72}
 }
 
 var File_epochvol_v1_admin_proto protoreflect.FileDescriptor
@@ -5983,17 +6037,20 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x13omits_unknown_names\x18\x02 \x01(\bR\x11omitsUnknownNames\"q\n" +
 	"\x13ListVolumesResponse\x12-\n" +
 	"\avolumes\x18\x01 \x03(\v2\x13.epochvol.v1.VolumeR\avolumes\x12+\n" +
-	"\x11unavailable_names\x18\x02 \x03(\tR\x10unavailableNames\"\x98\x02\n" +
+	"\x11unavailable_names\x18\x02 \x03(\tR\x10unavailableNames\"\xe6\x02\n" +
 	"\x14DeleteVolumesRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12<\n" +
 	"\x03ids\x18\x03 \x03(\v2*.epochvol.v1.DeleteVolumesRequest.IdsEntryR\x03ids\x12\x14\n" +
 	"\x05force\x18\x04 \x01(\bR\x05force\x12?\n" +
-	"\x1brequires_incomplete_restore\x18\x86\x03 \x01(\bR\x19requiresIncompleteRestore\x1a6\n" +
+	"\x1brequires_incomplete_restore\x18\x86\x03 \x01(\bR\x19requiresIncompleteRestore\x12L\n" +
+	"\x14expendable_snapshots\x18\x90\x03 \x01(\v2\x18.epochvol.v1.SnapshotIdsR\x13expendableSnapshots\x1a6\n" +
 	"\bIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"<\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x1f\n" +
+	"\vSnapshotIds\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x04R\x03ids\"<\n" +
 	"\x15DeleteVolumesResponse\x12#\n" +
 	"\rskipped_names\x18\x01 \x03(\tR\fskippedNames\"g\n" +
 	"\x13ResizeVolumeRequest\x12\x12\n" +
@@ -6424,7 +6481,7 @@ func file_epochvol_v1_admin_proto_rawDescGZIP() []byte {
 	return file_epochvol_v1_admin_proto_rawDescData
 }
 
-var file_epochvol_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
+var file_epochvol_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
 var file_epochvol_v1_admin_proto_goTypes = []any{
 	(*Volume)(nil),                    // 0: epochvol.v1.Volume
 	(*Attachment)(nil),                // 1: epochvol.v1.Attachment
@@ -6441,75 +6498,76 @@ var file_epochvol_v1_admin_proto_goTypes = []any{
 	(*ListVolumesRequest)(nil),        // 12: epochvol.v1.ListVolumesRequest
 	(*ListVolumesResponse)(nil),       // 13: epochvol.v1.ListVolumesResponse
 	(*DeleteVolumesRequest)(nil),      // 14: epochvol.v1.DeleteVolumesRequest
-	(*DeleteVolumesResponse)(nil),     // 15: epochvol.v1.DeleteVolumesResponse
-	(*ResizeVolumeRequest)(nil),       // 16: epochvol.v1.ResizeVolumeRequest
-	(*ResizeVolumeResponse)(nil),      // 17: epochvol.v1.ResizeVolumeResponse
-	(*VerifyVolumeRequest)(nil),       // 18: epochvol.v1.VerifyVolumeRequest
-	(*VerifyVolumeResponse)(nil),      // 19: epochvol.v1.VerifyVolumeResponse
-	(*CopyDifference)(nil),            // 20: epochvol.v1.CopyDifference
-	(*MoveVolumesRequest)(nil),        // 21: epochvol.v1.MoveVolumesRequest
-	(*TenantFailback)(nil),            // 22: epochvol.v1.TenantFailback
-	(*MoveVolumesResponse)(nil),       // 23: epochvol.v1.MoveVolumesResponse
-	(*PromoteVolumeRequest)(nil),      // 24: epochvol.v1.PromoteVolumeRequest
-	(*PromoteVolumeResponse)(nil),     // 25: epochvol.v1.PromoteVolumeResponse
-	(*PromotionOutcome)(nil),          // 26: epochvol.v1.PromotionOutcome
-	(*Failover)(nil),                  // 27: epochvol.v1.Failover
-	(*ListFailoversRequest)(nil),      // 28: epochvol.v1.ListFailoversRequest
-	(*ListFailoversResponse)(nil),     // 29: epochvol.v1.ListFailoversResponse
-	(*LostWrite)(nil),                 // 30: epochvol.v1.LostWrite
-	(*ListLostWritesRequest)(nil),     // 31: epochvol.v1.ListLostWritesRequest
-	(*ListLostWritesResponse)(nil),    // 32: epochvol.v1.ListLostWritesResponse
-	(*AddLostWritesRequest)(nil),      // 33: epochvol.v1.AddLostWritesRequest
-	(*AddLostWritesResponse)(nil),     // 34: epochvol.v1.AddLostWritesResponse
-	(*Region)(nil),                    // 35: epochvol.v1.Region
-	(*Node)(nil),                      // 36: epochvol.v1.Node
-	(*Link)(nil),                      // 37: epochvol.v1.Link
-	(*GetStatusRequest)(nil),          // 38: epochvol.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 39: epochvol.v1.GetStatusResponse
-	(*Controller)(nil),                // 40: epochvol.v1.Controller
-	(*LagBreach)(nil),                 // 41: epochvol.v1.LagBreach
-	(*VolumeActivity)(nil),            // 42: epochvol.v1.VolumeActivity
-	(*Snapshot)(nil),                  // 43: epochvol.v1.Snapshot
-	(*CreateSnapshotRequest)(nil),     // 44: epochvol.v1.CreateSnapshotRequest
-	(*CreateSnapshotResponse)(nil),    // 45: epochvol.v1.CreateSnapshotResponse
-	(*ListSnapshotsRequest)(nil),      // 46: epochvol.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),     // 47: epochvol.v1.ListSnapshotsResponse
-	(*DeleteSnapshotRequest)(nil),     // 48: epochvol.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),    // 49: epochvol.v1.DeleteSnapshotResponse
-	(*UpdateDrillRequest)(nil),        // 50: epochvol.v1.UpdateDrillRequest
-	(*UpdateDrillResponse)(nil),       // 51: epochvol.v1.UpdateDrillResponse
-	(*AddNodeRequest)(nil),            // 52: epochvol.v1.AddNodeRequest
-	(*AddNodeResponse)(nil),           // 53: epochvol.v1.AddNodeResponse
-	(*DrainNodeRequest)(nil),          // 54: epochvol.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),         // 55: epochvol.v1.DrainNodeResponse
-	(*RemoveNodeRequest)(nil),         // 56: epochvol.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),        // 57: epochvol.v1.RemoveNodeResponse
-	(*RebuildQuorumRequest)(nil),      // 58: epochvol.v1.RebuildQuorumRequest
-	(*RebuildQuorumResponse)(nil),     // 59: epochvol.v1.RebuildQuorumResponse
-	(*UpdateVolumeRequest)(nil),       // 60: epochvol.v1.UpdateVolumeRequest
-	(*RestoreCompletion)(nil),         // 61: epochvol.v1.RestoreCompletion
-	(*UpdateVolumeResponse)(nil),      // 62: epochvol.v1.UpdateVolumeResponse
-	(*Tenant)(nil),                    // 63: epochvol.v1.Tenant
-	(*CreateTenantRequest)(nil),       // 64: epochvol.v1.CreateTenantRequest
-	(*CreateTenantResponse)(nil),      // 65: epochvol.v1.CreateTenantResponse
-	(*ListTenantsRequest)(nil),        // 66: epochvol.v1.ListTenantsRequest
-	(*ListTenantsResponse)(nil),       // 67: epochvol.v1.ListTenantsResponse
-	(*UpdateTenantRequest)(nil),       // 68: epochvol.v1.UpdateTenantRequest
-	(*UpdateTenantResponse)(nil),      // 69: epochvol.v1.UpdateTenantResponse
-	(*DeleteTenantRequest)(nil),       // 70: epochvol.v1.DeleteTenantRequest
-	(*DeleteTenantResponse)(nil),      // 71: epochvol.v1.DeleteTenantResponse
-	nil,                               // 72: epochvol.v1.Clone.SourceGenerationsEntry
-	nil,                               // 73: epochvol.v1.DeleteVolumesRequest.IdsEntry
-	nil,                               // 74: epochvol.v1.GetStatusResponse.ProtectionCountsEntry
-	nil,                               // 75: epochvol.v1.GetStatusResponse.FullCopyCountsEntry
-	nil,                               // 76: epochvol.v1.UpdateDrillResponse.UrisEntry
-	(*timestamppb.Timestamp)(nil),     // 77: google.protobuf.Timestamp
-	(*GetVolumeCountersRequest)(nil),  // 78: epochvol.v1.GetVolumeCountersRequest
-	(*ListEventsRequest)(nil),         // 79: epochvol.v1.ListEventsRequest
-	(*ListIncidentsRequest)(nil),      // 80: epochvol.v1.ListIncidentsRequest
-	(*VolumeCounters)(nil),            // 81: epochvol.v1.VolumeCounters
-	(*ListEventsResponse)(nil),        // 82: epochvol.v1.ListEventsResponse
-	(*ListIncidentsResponse)(nil),     // 83: epochvol.v1.ListIncidentsResponse
+	(*SnapshotIds)(nil),               // 15: epochvol.v1.SnapshotIds
+	(*DeleteVolumesResponse)(nil),     // 16: epochvol.v1.DeleteVolumesResponse
+	(*ResizeVolumeRequest)(nil),       // 17: epochvol.v1.ResizeVolumeRequest
+	(*ResizeVolumeResponse)(nil),      // 18: epochvol.v1.ResizeVolumeResponse
+	(*VerifyVolumeRequest)(nil),       // 19: epochvol.v1.VerifyVolumeRequest
+	(*VerifyVolumeResponse)(nil),      // 20: epochvol.v1.VerifyVolumeResponse
+	(*CopyDifference)(nil),            // 21: epochvol.v1.CopyDifference
+	(*MoveVolumesRequest)(nil),        // 22: epochvol.v1.MoveVolumesRequest
+	(*TenantFailback)(nil),            // 23: epochvol.v1.TenantFailback
+	(*MoveVolumesResponse)(nil),       // 24: epochvol.v1.MoveVolumesResponse
+	(*PromoteVolumeRequest)(nil),      // 25: epochvol.v1.PromoteVolumeRequest
+	(*PromoteVolumeResponse)(nil),     // 26: epochvol.v1.PromoteVolumeResponse
+	(*PromotionOutcome)(nil),          // 27: epochvol.v1.PromotionOutcome
+	(*Failover)(nil),                  // 28: epochvol.v1.Failover
+	(*ListFailoversRequest)(nil),      // 29: epochvol.v1.ListFailoversRequest
+	(*ListFailoversResponse)(nil),     // 30: epochvol.v1.ListFailoversResponse
+	(*LostWrite)(nil),                 // 31: epochvol.v1.LostWrite
+	(*ListLostWritesRequest)(nil),     // 32: epochvol.v1.ListLostWritesRequest
+	(*ListLostWritesResponse)(nil),    // 33: epochvol.v1.ListLostWritesResponse
+	(*AddLostWritesRequest)(nil),      // 34: epochvol.v1.AddLostWritesRequest
+	(*AddLostWritesResponse)(nil),     // 35: epochvol.v1.AddLostWritesResponse
+	(*Region)(nil),                    // 36: epochvol.v1.Region
+	(*Node)(nil),                      // 37: epochvol.v1.Node
+	(*Link)(nil),                      // 38: epochvol.v1.Link
+	(*GetStatusRequest)(nil),          // 39: epochvol.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 40: epochvol.v1.GetStatusResponse
+	(*Controller)(nil),                // 41: epochvol.v1.Controller
+	(*LagBreach)(nil),                 // 42: epochvol.v1.LagBreach
+	(*VolumeActivity)(nil),            // 43: epochvol.v1.VolumeActivity
+	(*Snapshot)(nil),                  // 44: epochvol.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),     // 45: epochvol.v1.CreateSnapshotRequest
+	(*CreateSnapshotResponse)(nil),    // 46: epochvol.v1.CreateSnapshotResponse
+	(*ListSnapshotsRequest)(nil),      // 47: epochvol.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),     // 48: epochvol.v1.ListSnapshotsResponse
+	(*DeleteSnapshotRequest)(nil),     // 49: epochvol.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),    // 50: epochvol.v1.DeleteSnapshotResponse
+	(*UpdateDrillRequest)(nil),        // 51: epochvol.v1.UpdateDrillRequest
+	(*UpdateDrillResponse)(nil),       // 52: epochvol.v1.UpdateDrillResponse
+	(*AddNodeRequest)(nil),            // 53: epochvol.v1.AddNodeRequest
+	(*AddNodeResponse)(nil),           // 54: epochvol.v1.AddNodeResponse
+	(*DrainNodeRequest)(nil),          // 55: epochvol.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),         // 56: epochvol.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),         // 57: epochvol.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),        // 58: epochvol.v1.RemoveNodeResponse
+	(*RebuildQuorumRequest)(nil),      // 59: epochvol.v1.RebuildQuorumRequest
+	(*RebuildQuorumResponse)(nil),     // 60: epochvol.v1.RebuildQuorumResponse
+	(*UpdateVolumeRequest)(nil),       // 61: epochvol.v1.UpdateVolumeRequest
+	(*RestoreCompletion)(nil),         // 62: epochvol.v1.RestoreCompletion
+	(*UpdateVolumeResponse)(nil),      // 63: epochvol.v1.UpdateVolumeResponse
+	(*Tenant)(nil),                    // 64: epochvol.v1.Tenant
+	(*CreateTenantRequest)(nil),       // 65: epochvol.v1.CreateTenantRequest
+	(*CreateTenantResponse)(nil),      // 66: epochvol.v1.CreateTenantResponse
+	(*ListTenantsRequest)(nil),        // 67: epochvol.v1.ListTenantsRequest
+	(*ListTenantsResponse)(nil),       // 68: epochvol.v1.ListTenantsResponse
+	(*UpdateTenantRequest)(nil),       // 69: epochvol.v1.UpdateTenantRequest
+	(*UpdateTenantResponse)(nil),      // 70: epochvol.v1.UpdateTenantResponse
+	(*DeleteTenantRequest)(nil),       // 71: epochvol.v1.DeleteTenantRequest
+	(*DeleteTenantResponse)(nil),      // 72: epochvol.v1.DeleteTenantResponse
+	nil,                               // 73: epochvol.v1.Clone.SourceGenerationsEntry
+	nil,                               // 74: epochvol.v1.DeleteVolumesRequest.IdsEntry
+	nil,                               // 75: epochvol.v1.GetStatusResponse.ProtectionCountsEntry
+	nil,                               // 76: epochvol.v1.GetStatusResponse.FullCopyCountsEntry
+	nil,                               // 77: epochvol.v1.UpdateDrillResponse.UrisEntry
+	(*timestamppb.Timestamp)(nil),     // 78: google.protobuf.Timestamp
+	(*GetVolumeCountersRequest)(nil),  // 79: epochvol.v1.GetVolumeCountersRequest
+	(*ListEventsRequest)(nil),         // 80: epochvol.v1.ListEventsRequest
+	(*ListIncidentsRequest)(nil),      // 81: epochvol.v1.ListIncidentsRequest
+	(*VolumeCounters)(nil),            // 82: epochvol.v1.VolumeCounters
+	(*ListEventsResponse)(nil),        // 83: epochvol.v1.ListEventsResponse
+	(*ListIncidentsResponse)(nil),     // 84: epochvol.v1.ListIncidentsResponse
 }
 var file_epochvol_v1_admin_proto_depIdxs = []int32{
 	7,  // 0: epochvol.v1.Volume.backfill:type_name -> epochvol.v1.Backfill
@@ -6517,111 +6575,112 @@ var file_epochvol_v1_admin_proto_depIdxs = []int32{
 	7,  // 2: epochvol.v1.Volume.witness_backfill:type_name -> epochvol.v1.Backfill
 	7,  // 3: epochvol.v1.Volume.mirror_backfill:type_name -> epochvol.v1.Backfill
 	1,  // 4: epochvol.v1.Volume.attachments:type_name -> epochvol.v1.Attachment
-	77, // 5: epochvol.v1.Attachment.attach_time:type_name -> google.protobuf.Timestamp
+	78, // 5: epochvol.v1.Attachment.attach_time:type_name -> google.protobuf.Timestamp
 	1,  // 6: epochvol.v1.AttachmentChange.added:type_name -> epochvol.v1.Attachment
 	2,  // 7: epochvol.v1.UpdateAttachmentsRequest.changes:type_name -> epochvol.v1.AttachmentChange
 	3,  // 8: epochvol.v1.UpdateAttachmentsResponse.results:type_name -> epochvol.v1.AttachmentResult
 	10, // 9: epochvol.v1.CreateVolumesRequest.restore:type_name -> epochvol.v1.Restore
 	9,  // 10: epochvol.v1.CreateVolumesRequest.clone:type_name -> epochvol.v1.Clone
-	72, // 11: epochvol.v1.Clone.source_generations:type_name -> epochvol.v1.Clone.SourceGenerationsEntry
+	73, // 11: epochvol.v1.Clone.source_generations:type_name -> epochvol.v1.Clone.SourceGenerationsEntry
 	0,  // 12: epochvol.v1.ListVolumesResponse.volumes:type_name -> epochvol.v1.Volume
-	73, // 13: epochvol.v1.DeleteVolumesRequest.ids:type_name -> epochvol.v1.DeleteVolumesRequest.IdsEntry
-	20, // 14: epochvol.v1.VerifyVolumeResponse.differences:type_name -> epochvol.v1.CopyDifference
-	22, // 15: epochvol.v1.MoveVolumesRequest.tenant_failback:type_name -> epochvol.v1.TenantFailback
-	26, // 16: epochvol.v1.PromoteVolumeRequest.accepted_outcome:type_name -> epochvol.v1.PromotionOutcome
-	27, // 17: epochvol.v1.PromoteVolumeResponse.failover:type_name -> epochvol.v1.Failover
-	26, // 18: epochvol.v1.PromoteVolumeResponse.outcome:type_name -> epochvol.v1.PromotionOutcome
-	77, // 19: epochvol.v1.Failover.last_surviving_write_time:type_name -> google.protobuf.Timestamp
-	77, // 20: epochvol.v1.Failover.last_contact_time:type_name -> google.protobuf.Timestamp
-	77, // 21: epochvol.v1.Failover.detected_time:type_name -> google.protobuf.Timestamp
-	77, // 22: epochvol.v1.Failover.sealed_time:type_name -> google.protobuf.Timestamp
-	77, // 23: epochvol.v1.Failover.fetched_time:type_name -> google.protobuf.Timestamp
-	77, // 24: epochvol.v1.Failover.survived_before_time:type_name -> google.protobuf.Timestamp
-	77, // 25: epochvol.v1.Failover.acknowledged_until_time:type_name -> google.protobuf.Timestamp
-	27, // 26: epochvol.v1.ListFailoversResponse.failovers:type_name -> epochvol.v1.Failover
-	77, // 27: epochvol.v1.LostWrite.time:type_name -> google.protobuf.Timestamp
-	77, // 28: epochvol.v1.LostWrite.old_owner_time:type_name -> google.protobuf.Timestamp
-	30, // 29: epochvol.v1.ListLostWritesResponse.lost_writes:type_name -> epochvol.v1.LostWrite
-	30, // 30: epochvol.v1.AddLostWritesRequest.lost_writes:type_name -> epochvol.v1.LostWrite
-	35, // 31: epochvol.v1.GetStatusResponse.regions:type_name -> epochvol.v1.Region
-	36, // 32: epochvol.v1.GetStatusResponse.nodes:type_name -> epochvol.v1.Node
-	37, // 33: epochvol.v1.GetStatusResponse.links:type_name -> epochvol.v1.Link
-	74, // 34: epochvol.v1.GetStatusResponse.protection_counts:type_name -> epochvol.v1.GetStatusResponse.ProtectionCountsEntry
-	75, // 35: epochvol.v1.GetStatusResponse.full_copy_counts:type_name -> epochvol.v1.GetStatusResponse.FullCopyCountsEntry
-	7,  // 36: epochvol.v1.GetStatusResponse.backfill:type_name -> epochvol.v1.Backfill
-	42, // 37: epochvol.v1.GetStatusResponse.busiest_volumes:type_name -> epochvol.v1.VolumeActivity
-	42, // 38: epochvol.v1.GetStatusResponse.slowest_volumes:type_name -> epochvol.v1.VolumeActivity
-	40, // 39: epochvol.v1.GetStatusResponse.controllers:type_name -> epochvol.v1.Controller
-	41, // 40: epochvol.v1.GetStatusResponse.lag_breaches:type_name -> epochvol.v1.LagBreach
-	77, // 41: epochvol.v1.LagBreach.time:type_name -> google.protobuf.Timestamp
-	77, // 42: epochvol.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
-	43, // 43: epochvol.v1.ListSnapshotsResponse.snapshots:type_name -> epochvol.v1.Snapshot
-	76, // 44: epochvol.v1.UpdateDrillResponse.uris:type_name -> epochvol.v1.UpdateDrillResponse.UrisEntry
-	77, // 45: epochvol.v1.UpdateDrillResponse.last_surviving_write_time:type_name -> google.protobuf.Timestamp
-	61, // 46: epochvol.v1.UpdateVolumeRequest.restore_completion:type_name -> epochvol.v1.RestoreCompletion
-	0,  // 47: epochvol.v1.UpdateVolumeResponse.volumes:type_name -> epochvol.v1.Volume
-	63, // 48: epochvol.v1.ListTenantsResponse.tenants:type_name -> epochvol.v1.Tenant
-	8,  // 49: epochvol.v1.AdminService.CreateVolumes:input_type -> epochvol.v1.CreateVolumesRequest
-	12, // 50: epochvol.v1.AdminService.ListVolumes:input_type -> epochvol.v1.ListVolumesRequest
-	14, // 51: epochvol.v1.AdminService.DeleteVolumes:input_type -> epochvol.v1.DeleteVolumesRequest
-	16, // 52: epochvol.v1.AdminService.ResizeVolume:input_type -> epochvol.v1.ResizeVolumeRequest
-	60, // 53: epochvol.v1.AdminService.UpdateVolume:input_type -> epochvol.v1.UpdateVolumeRequest
-	4,  // 54: epochvol.v1.AdminService.UpdateAttachments:input_type -> epochvol.v1.UpdateAttachmentsRequest
-	18, // 55: epochvol.v1.AdminService.VerifyVolume:input_type -> epochvol.v1.VerifyVolumeRequest
-	78, // 56: epochvol.v1.AdminService.GetVolumeCounters:input_type -> epochvol.v1.GetVolumeCountersRequest
-	21, // 57: epochvol.v1.AdminService.MoveVolumes:input_type -> epochvol.v1.MoveVolumesRequest
-	24, // 58: epochvol.v1.AdminService.PromoteVolume:input_type -> epochvol.v1.PromoteVolumeRequest
-	28, // 59: epochvol.v1.AdminService.ListFailovers:input_type -> epochvol.v1.ListFailoversRequest
-	31, // 60: epochvol.v1.AdminService.ListLostWrites:input_type -> epochvol.v1.ListLostWritesRequest
-	33, // 61: epochvol.v1.AdminService.AddLostWrites:input_type -> epochvol.v1.AddLostWritesRequest
-	38, // 62: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
-	79, // 63: epochvol.v1.AdminService.ListEvents:input_type -> epochvol.v1.ListEventsRequest
-	80, // 64: epochvol.v1.AdminService.ListIncidents:input_type -> epochvol.v1.ListIncidentsRequest
-	44, // 65: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
-	46, // 66: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
-	48, // 67: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
-	50, // 68: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
-	64, // 69: epochvol.v1.AdminService.CreateTenant:input_type -> epochvol.v1.CreateTenantRequest
-	66, // 70: epochvol.v1.AdminService.ListTenants:input_type -> epochvol.v1.ListTenantsRequest
-	68, // 71: epochvol.v1.AdminService.UpdateTenant:input_type -> epochvol.v1.UpdateTenantRequest
-	70, // 72: epochvol.v1.AdminService.DeleteTenant:input_type -> epochvol.v1.DeleteTenantRequest
-	52, // 73: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
-	54, // 74: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
-	56, // 75: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
-	58, // 76: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
-	11, // 77: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
-	13, // 78: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
-	15, // 79: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
-	17, // 80: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
-	62, // 81: epochvol.v1.AdminService.UpdateVolume:output_type -> epochvol.v1.UpdateVolumeResponse
-	5,  // 82: epochvol.v1.AdminService.UpdateAttachments:output_type -> epochvol.v1.UpdateAttachmentsResponse
-	19, // 83: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
-	81, // 84: epochvol.v1.AdminService.GetVolumeCounters:output_type -> epochvol.v1.VolumeCounters
-	23, // 85: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
-	25, // 86: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
-	29, // 87: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
-	32, // 88: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
-	34, // 89: epochvol.v1.AdminService.AddLostWrites:output_type -> epochvol.v1.AddLostWritesResponse
-	39, // 90: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
-	82, // 91: epochvol.v1.AdminService.ListEvents:output_type -> epochvol.v1.ListEventsResponse
-	83, // 92: epochvol.v1.AdminService.ListIncidents:output_type -> epochvol.v1.ListIncidentsResponse
-	45, // 93: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
-	47, // 94: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
-	49, // 95: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
-	51, // 96: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
-	65, // 97: epochvol.v1.AdminService.CreateTenant:output_type -> epochvol.v1.CreateTenantResponse
-	67, // 98: epochvol.v1.AdminService.ListTenants:output_type -> epochvol.v1.ListTenantsResponse
-	69, // 99: epochvol.v1.AdminService.UpdateTenant:output_type -> epochvol.v1.UpdateTenantResponse
-	71, // 100: epochvol.v1.AdminService.DeleteTenant:output_type -> epochvol.v1.DeleteTenantResponse
-	53, // 101: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
-	55, // 102: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
-	57, // 103: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
-	59, // 104: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
-	77, // [77:105] is the sub-list for method output_type
-	49, // [49:77] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	74, // 13: epochvol.v1.DeleteVolumesRequest.ids:type_name -> epochvol.v1.DeleteVolumesRequest.IdsEntry
+	15, // 14: epochvol.v1.DeleteVolumesRequest.expendable_snapshots:type_name -> epochvol.v1.SnapshotIds
+	21, // 15: epochvol.v1.VerifyVolumeResponse.differences:type_name -> epochvol.v1.CopyDifference
+	23, // 16: epochvol.v1.MoveVolumesRequest.tenant_failback:type_name -> epochvol.v1.TenantFailback
+	27, // 17: epochvol.v1.PromoteVolumeRequest.accepted_outcome:type_name -> epochvol.v1.PromotionOutcome
+	28, // 18: epochvol.v1.PromoteVolumeResponse.failover:type_name -> epochvol.v1.Failover
+	27, // 19: epochvol.v1.PromoteVolumeResponse.outcome:type_name -> epochvol.v1.PromotionOutcome
+	78, // 20: epochvol.v1.Failover.last_surviving_write_time:type_name -> google.protobuf.Timestamp
+	78, // 21: epochvol.v1.Failover.last_contact_time:type_name -> google.protobuf.Timestamp
+	78, // 22: epochvol.v1.Failover.detected_time:type_name -> google.protobuf.Timestamp
+	78, // 23: epochvol.v1.Failover.sealed_time:type_name -> google.protobuf.Timestamp
+	78, // 24: epochvol.v1.Failover.fetched_time:type_name -> google.protobuf.Timestamp
+	78, // 25: epochvol.v1.Failover.survived_before_time:type_name -> google.protobuf.Timestamp
+	78, // 26: epochvol.v1.Failover.acknowledged_until_time:type_name -> google.protobuf.Timestamp
+	28, // 27: epochvol.v1.ListFailoversResponse.failovers:type_name -> epochvol.v1.Failover
+	78, // 28: epochvol.v1.LostWrite.time:type_name -> google.protobuf.Timestamp
+	78, // 29: epochvol.v1.LostWrite.old_owner_time:type_name -> google.protobuf.Timestamp
+	31, // 30: epochvol.v1.ListLostWritesResponse.lost_writes:type_name -> epochvol.v1.LostWrite
+	31, // 31: epochvol.v1.AddLostWritesRequest.lost_writes:type_name -> epochvol.v1.LostWrite
+	36, // 32: epochvol.v1.GetStatusResponse.regions:type_name -> epochvol.v1.Region
+	37, // 33: epochvol.v1.GetStatusResponse.nodes:type_name -> epochvol.v1.Node
+	38, // 34: epochvol.v1.GetStatusResponse.links:type_name -> epochvol.v1.Link
+	75, // 35: epochvol.v1.GetStatusResponse.protection_counts:type_name -> epochvol.v1.GetStatusResponse.ProtectionCountsEntry
+	76, // 36: epochvol.v1.GetStatusResponse.full_copy_counts:type_name -> epochvol.v1.GetStatusResponse.FullCopyCountsEntry
+	7,  // 37: epochvol.v1.GetStatusResponse.backfill:type_name -> epochvol.v1.Backfill
+	43, // 38: epochvol.v1.GetStatusResponse.busiest_volumes:type_name -> epochvol.v1.VolumeActivity
+	43, // 39: epochvol.v1.GetStatusResponse.slowest_volumes:type_name -> epochvol.v1.VolumeActivity
+	41, // 40: epochvol.v1.GetStatusResponse.controllers:type_name -> epochvol.v1.Controller
+	42, // 41: epochvol.v1.GetStatusResponse.lag_breaches:type_name -> epochvol.v1.LagBreach
+	78, // 42: epochvol.v1.LagBreach.time:type_name -> google.protobuf.Timestamp
+	78, // 43: epochvol.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
+	44, // 44: epochvol.v1.ListSnapshotsResponse.snapshots:type_name -> epochvol.v1.Snapshot
+	77, // 45: epochvol.v1.UpdateDrillResponse.uris:type_name -> epochvol.v1.UpdateDrillResponse.UrisEntry
+	78, // 46: epochvol.v1.UpdateDrillResponse.last_surviving_write_time:type_name -> google.protobuf.Timestamp
+	62, // 47: epochvol.v1.UpdateVolumeRequest.restore_completion:type_name -> epochvol.v1.RestoreCompletion
+	0,  // 48: epochvol.v1.UpdateVolumeResponse.volumes:type_name -> epochvol.v1.Volume
+	64, // 49: epochvol.v1.ListTenantsResponse.tenants:type_name -> epochvol.v1.Tenant
+	8,  // 50: epochvol.v1.AdminService.CreateVolumes:input_type -> epochvol.v1.CreateVolumesRequest
+	12, // 51: epochvol.v1.AdminService.ListVolumes:input_type -> epochvol.v1.ListVolumesRequest
+	14, // 52: epochvol.v1.AdminService.DeleteVolumes:input_type -> epochvol.v1.DeleteVolumesRequest
+	17, // 53: epochvol.v1.AdminService.ResizeVolume:input_type -> epochvol.v1.ResizeVolumeRequest
+	61, // 54: epochvol.v1.AdminService.UpdateVolume:input_type -> epochvol.v1.UpdateVolumeRequest
+	4,  // 55: epochvol.v1.AdminService.UpdateAttachments:input_type -> epochvol.v1.UpdateAttachmentsRequest
+	19, // 56: epochvol.v1.AdminService.VerifyVolume:input_type -> epochvol.v1.VerifyVolumeRequest
+	79, // 57: epochvol.v1.AdminService.GetVolumeCounters:input_type -> epochvol.v1.GetVolumeCountersRequest
+	22, // 58: epochvol.v1.AdminService.MoveVolumes:input_type -> epochvol.v1.MoveVolumesRequest
+	25, // 59: epochvol.v1.AdminService.PromoteVolume:input_type -> epochvol.v1.PromoteVolumeRequest
+	29, // 60: epochvol.v1.AdminService.ListFailovers:input_type -> epochvol.v1.ListFailoversRequest
+	32, // 61: epochvol.v1.AdminService.ListLostWrites:input_type -> epochvol.v1.ListLostWritesRequest
+	34, // 62: epochvol.v1.AdminService.AddLostWrites:input_type -> epochvol.v1.AddLostWritesRequest
+	39, // 63: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
+	80, // 64: epochvol.v1.AdminService.ListEvents:input_type -> epochvol.v1.ListEventsRequest
+	81, // 65: epochvol.v1.AdminService.ListIncidents:input_type -> epochvol.v1.ListIncidentsRequest
+	45, // 66: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
+	47, // 67: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
+	49, // 68: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
+	51, // 69: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
+	65, // 70: epochvol.v1.AdminService.CreateTenant:input_type -> epochvol.v1.CreateTenantRequest
+	67, // 71: epochvol.v1.AdminService.ListTenants:input_type -> epochvol.v1.ListTenantsRequest
+	69, // 72: epochvol.v1.AdminService.UpdateTenant:input_type -> epochvol.v1.UpdateTenantRequest
+	71, // 73: epochvol.v1.AdminService.DeleteTenant:input_type -> epochvol.v1.DeleteTenantRequest
+	53, // 74: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
+	55, // 75: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
+	57, // 76: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
+	59, // 77: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
+	11, // 78: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
+	13, // 79: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
+	16, // 80: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
+	18, // 81: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
+	63, // 82: epochvol.v1.AdminService.UpdateVolume:output_type -> epochvol.v1.UpdateVolumeResponse
+	5,  // 83: epochvol.v1.AdminService.UpdateAttachments:output_type -> epochvol.v1.UpdateAttachmentsResponse
+	20, // 84: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
+	82, // 85: epochvol.v1.AdminService.GetVolumeCounters:output_type -> epochvol.v1.VolumeCounters
+	24, // 86: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
+	26, // 87: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
+	30, // 88: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
+	33, // 89: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
+	35, // 90: epochvol.v1.AdminService.AddLostWrites:output_type -> epochvol.v1.AddLostWritesResponse
+	40, // 91: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
+	83, // 92: epochvol.v1.AdminService.ListEvents:output_type -> epochvol.v1.ListEventsResponse
+	84, // 93: epochvol.v1.AdminService.ListIncidents:output_type -> epochvol.v1.ListIncidentsResponse
+	46, // 94: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
+	48, // 95: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
+	50, // 96: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
+	52, // 97: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
+	66, // 98: epochvol.v1.AdminService.CreateTenant:output_type -> epochvol.v1.CreateTenantResponse
+	68, // 99: epochvol.v1.AdminService.ListTenants:output_type -> epochvol.v1.ListTenantsResponse
+	70, // 100: epochvol.v1.AdminService.UpdateTenant:output_type -> epochvol.v1.UpdateTenantResponse
+	72, // 101: epochvol.v1.AdminService.DeleteTenant:output_type -> epochvol.v1.DeleteTenantResponse
+	54, // 102: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
+	56, // 103: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
+	58, // 104: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
+	60, // 105: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
+	78, // [78:106] is the sub-list for method output_type
+	50, // [50:78] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_epochvol_v1_admin_proto_init() }
@@ -6634,18 +6693,18 @@ func file_epochvol_v1_admin_proto_init() {
 	file_epochvol_v1_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	file_epochvol_v1_admin_proto_msgTypes[7].OneofWrappers = []any{}
 	file_epochvol_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[27].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[37].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[51].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[60].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[68].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[28].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[38].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[52].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[61].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[69].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_epochvol_v1_admin_proto_rawDesc), len(file_epochvol_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   77,
+			NumMessages:   78,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
