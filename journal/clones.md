@@ -55,6 +55,7 @@ Tests on real processes found these.
 - **The owner's measurement tells placement the size of a clone.** It takes 2 s, and eight overlapping commands each counted the same free space. The first record now has the size, and a request reserves it while its transactions are in flight.
 - **Only a snapshot makes an overwrite grow the store.** A base pins the source too. Its overwrites were admitted as free, and took the reserve of a full node. A fill also reserved the blocks that the clone had replaced, so a trim did not help it. After a refused estimate, it now counts the index.
 - **The rules for an absent follower suit a pending clone.** They assume that the group serves meanwhile. A dead standby blocked a clone for `rebuild_delay`, and a witness behind a cut link until the link returned.
+- **A move that has begun continues.** It was cancelled unless another destination remained, and a mirror's learner took the only one in a region of three nodes. The simulation's copies ended before the next plan, so only real processes left a hundred clones on two nodes. The balancer had the same bug.
 
 A fill frees none of the source's replaced blocks before its end, because a pin covers a whole tree. A source that is overwritten whole during the fill therefore needs three times its size. A pin with a first block would free them as the cursor advances. That was not built.
 

@@ -26,7 +26,7 @@ func (c *Coordinator) planVacating(edit *recordEdit, selected *node, p *placemen
 	name := ""
 	if n != nil && n.record.Name != record.ReferenceCopy.GetNode() {
 		role, exists := placement.FindRole(record, n.record.Name)
-		isCopying := role == wire.Role_ROLE_STANDBY && record.FindLearner(wire.Role_ROLE_STANDBY) != nil
+		isCopying := (role == wire.Role_ROLE_STANDBY || role == wire.Role_ROLE_MIRROR) && record.FindLearner(role) != nil
 		isCopying = isCopying || role == roleOwner && record.FindSuccessor() != nil
 		canLeave := exists && (isCopying || p.MustLeaveDomain(record, n.record.Name) ||
 			p.FindDestination(record, n.record.Name, role) != "")

@@ -3523,6 +3523,13 @@
     - file: internal/coordinator/admin_snapshots.go
       old: "volume != nil && volume.IsDeleting() {"
       new: "volume != nil && false {"
+- name: mirror-move-abandoned
+  rule: A mirror's move continues once its learner has the only destination
+  test: TestMirrorsOfClonesMoveToTheThirdNode
+  edits:
+    - file: internal/coordinator/balance.go
+      old: " || role == wire.Role_ROLE_MIRROR)"
+      new: ")"
 - name: rebuilt-clone-pending
   rule: A rebuild of the quorum leaves no clone pending
   test: TestRebuildDoesNotAbandonServedClone

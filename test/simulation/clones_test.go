@@ -12,8 +12,10 @@ import (
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // prepareSlowFills writes the whole volume, and makes a node need 30 s for the copy of its clone.
@@ -377,6 +379,52 @@ func TestFillWaitsForItsSpace(t *testing.T) {
 		c.requireBase(c.standby, clone)
 		c.requireSuccess(c.owner.instance.checkBaseReleased(clone))
 		c.requireUsable(clone)
+	})
+}
+
+func TestFillEndsAlthoughItsSourceIsOverwritten(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.backfillRate, c.faults.allowsFullDisk = 32<<10, true // The fill would take 50 s.
+		c.restartWithCapacity(smallCapacityBytes)
+		c.task.SleepFor(2 * time.Second)
+		c.waitUntilRepaired()
+		volumes := c.useLargeGroup(38)
+		c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
+		c.task.SleepFor(5 * time.Second)
+		request := c.newCloneRequest("copy")
+		request.Clone.Source = "large"
+		clone := c.createClone(request)
+		c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
+		c.task.SleepFor(2 * time.Minute)
+		knownissue.ExpectFailure(t, "A clone's fill can wait for space that only its end would free",
+			c.owner.instance.checkBaseReleased(clone))
+		for _, volume := range clone.record.Volumes {
+			c.deleteVolume(volume.Name)
+		}
+	})
+}
+
+// With three nodes, the mirror's learner takes the only destination, and its copy is slow.
+func TestMirrorsOfClonesMoveToTheThirdNode(t *testing.T) {
+	runScenario(t, 3, time.Minute, func(c *scenario) {
+		c.prepareSlowFills()
+		mirror := c.findFollower(wire.Role_ROLE_MIRROR)
+		c.startClone(c.newCloneRequest("a", "b", "c", "d", "e", "f"))
+		isVacating := func(g *groupModel) bool { return g.record.VacatedNode == mirror.name }
+		c.waitUntilTrue("a mirror is moving", func() bool { return slices.ContainsFunc(c.groups, isVacating) })
+		clone := c.groups[slices.IndexFunc(c.groups, isVacating)]
+		c.waitUntil(c.task, 10*time.Minute, func() error {
+			if isVacating(clone) {
+				return fmt.Errorf("%s is leaving %s", clone.name, mirror.name)
+			}
+			return nil
+		})
+		if clone.record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember().GetNode() == mirror.name {
+			c.reportFailure("the move was abandoned: %s", describeRecord(clone.record))
+		}
+		for _, name := range []string{"a", "b", "c", "d", "e", "f"} {
+			c.deleteVolume(name)
+		}
 	})
 }
 

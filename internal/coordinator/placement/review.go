@@ -30,11 +30,7 @@ func (s *departureSearch) reviewGroups() {
 		}
 		g := groups[state.unreviewedIDs[0]]
 		state.unreviewedIDs = state.unreviewedIDs[1:]
-		// A clone's next step depends on where the last one has put its mirror.
-		if g == nil || g.record.SpreadStep != wire.SpreadStep_SPREAD_STEP_NONE {
-			continue
-		}
-		if g.record.TargetRegion == "" && g.record.PreferredOwner == "" && s.canDepart(g) {
+		if g != nil && g.record.TargetRegion == "" && g.record.PreferredOwner == "" && s.canDepart(g) {
 			s.reviewGroup(g, isDegraded)
 		}
 	}

@@ -55,7 +55,8 @@ func (p *planner) needsRebuild(node Node) bool {
 
 // blocksClone reports whether a standby on node keeps a pending clone from being served.
 func (p *planner) blocksClone(node Node) bool {
-	return p.IsPendingClone && (node.isSilent() || node.isTimedOut())
+	isStalled := node.State == NodeImpaired && p.EpochAge >= WitnessTimeout
+	return p.IsPendingClone && (isStalled || node.isSilent() || node.isTimedOut())
 }
 
 // isAwaited reports whether node has timed out, and the group still waits for its standby there.
