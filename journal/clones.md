@@ -23,6 +23,8 @@ A node that holds the snapshot skips that backfill. `AttachBase` gives its repli
 
 The source's record has no reference to its clones. A deletion therefore never waits. The snapshot that a request takes of a live volume stays only while a clone is pending, so that a lagging standby can still attach it.
 
+The scenarios for the two rules about epochs and records show that the node refuses the pin. Neither produces wrong data without its rule.
+
 A clone of an unfilled clone gets the layers of both, so it does not wait for a fill.
 
 ## Options

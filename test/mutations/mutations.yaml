@@ -3409,16 +3409,14 @@
       new: "\t\t_ = key\n"
 - name: base-of-earlier-epoch
   rule: A pin of an earlier epoch is no base
-  package: ./internal/replication
-  test: TestOnlyAnExactSnapshotIsACloneBase
+  test: TestPinOfEarlierEpochIsNoBase
   edits:
     - file: internal/replication/clone.go
       old: "case g.metadata.Record.Epoch < clone.SourceEpoch:"
       new: "case false:"
 - name: base-of-later-copy
   rule: A replica that was copied under a later record is no base
-  package: ./internal/replication
-  test: TestOnlyAnExactSnapshotIsACloneBase
+  test: TestCopyMadeAfterSnapshotDeletionIsNoBase
   edits:
     - file: internal/replication/clone.go
       old: "case g.metadata.CopiedRecordVersion > clone.SourceVersion:"
