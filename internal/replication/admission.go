@@ -83,7 +83,7 @@ func (e *Engine) admitWrites(now time.Duration) {
 			turn.PopItem(0)
 			o.awaitMemory()
 		case !o.hasLinkRoom(dataBytes):
-			o.lastThrottleTime = now
+			o.recordLinkWait(w, now)
 			turn.SuspendFlow() // Until resumeWaitingWrites.
 		case e.mustAwaitBulkTurn(w) && !hasSpaceTurn:
 			turn.SuspendFlow()

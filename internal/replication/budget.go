@@ -89,11 +89,16 @@ func (o *owner) findAdmittingStream() *stream {
 	return standby
 }
 
-// hasLinkRoom reports whether the admitting link takes another write of dataBytes.
+// hasLinkRoom reports whether the group's links take another write of dataBytes.
 func (o *owner) hasLinkRoom(dataBytes int) bool {
 	s := o.findAdmittingStream()
-	return s != nil && s.isActive &&
-		s.peer.sender.flow.CanAssignSequence(uint64(dataBytes+entryOverheadBytes), o.countBytesBetween(o.confirmed, o.appended))
+	return s != nil && s.isActive && s.canAssignSequence(dataBytes) &&
+		!o.standby.overtakesStarvedAdmission(dataBytes) && !o.witness.overtakesStarvedAdmission(dataBytes)
+}
+
+func (s *stream) canAssignSequence(dataBytes int) bool {
+	groupBytes := s.owner.countBytesBetween(s.owner.confirmed, s.owner.appended)
+	return s.peer.sender.flow.CanAssignSequence(uint64(dataBytes+entryOverheadBytes), groupBytes)
 }
 
 // resumeWaitingWrites reconsiders the writes for which hasLinkRoom was false, in their fair order.

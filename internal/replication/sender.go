@@ -15,6 +15,8 @@ import (
 type sender struct {
 	// hasStarvedWrite means that an unacknowledged write has waited flow.StallTimeout to be sent.
 	hasStarvedWrite bool
+	// Before starvedAdmissionEndTickCount, a starved group waits for room in the unconfirmed log.
+	starvedAdmissionEndTickCount uint64
 
 	peer *peer
 	link *link
@@ -222,11 +224,9 @@ func (s *sender) sendBatches(now time.Duration) {
 	if path.IsLocal && path.IsShared {
 		batchBytes = sharedMirrorBatchBytes
 	}
-	for s.ready.GetItemCount() > 0 && (len(s.starved) > 0 || s.flow.CanSendOverdue(path, now)) {
+	for s.ready.GetItemCount() > 0 && s.flow.CanSendOverdue(path, now) {
 		b := s.peer.engine.batch.resetBatch()
-		if s.flow.CanSendOverdue(path, now) {
-			s.appendOverdueEntries(b, batchBytes)
-		}
+		s.appendOverdueEntries(b, batchBytes)
 		s.appendStarvedEntries(b, batchBytes*3/4, now)
 		s.appendReadyEntries(b, batchBytes, now)
 		if b.weight == 0 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/replication/flow"
 	"github.com/epochvol/epochvol/internal/store"
 )
 
@@ -13,12 +14,8 @@ import (
 // link therefore completes the first waiting write of each starved group, one group at a time.
 // journal/progress-under-overload.md has the measurements.
 
-const (
-	// starvationTimeout is how long a group with a pending write may get no reply before it is starved.
-	starvationTimeout = time.Second
-	// After maxPacingDelay without a reply, a confirmed write no longer waits for a lagging standby.
-	maxPacingDelay = 2 * time.Second
-)
+// After maxPacingDelay without a reply, a confirmed write no longer waits for a lagging standby.
+const maxPacingDelay = 2 * time.Second
 
 // getReplyDelay returns for how long the group has had a pending write and no acknowledgement.
 // It is 0 unless that write is durable on this node.
@@ -29,7 +26,28 @@ func (o *owner) getReplyDelay(now time.Duration) time.Duration {
 	return now - max(o.lastAcknowledgeTime, o.getEntry(o.acknowledged+1).times.arrivalTime)
 }
 
-func (o *owner) isStarved(now time.Duration) bool { return o.getReplyDelay(now) >= starvationTimeout }
+func (o *owner) isStarved(now time.Duration) bool {
+	return o.getReplyDelay(now) >= flow.StarvationTimeout
+}
+
+// recordLinkWait follows a false hasLinkRoom for w. The link's unconfirmed log, for which w waits,
+// may belong to groups that are not starved themselves.
+func (o *owner) recordLinkWait(w *write, now time.Duration) {
+	o.lastThrottleTime = now
+	isStarved := now-max(o.lastAcknowledgeTime, w.request.StartTime) >= flow.StarvationTimeout
+	if s := o.findAdmittingStream(); isStarved && s.isReceiving(now) && !s.canAssignSequence(len(w.record.Data)) {
+		s.peer.sender.flow.RecordStarvation(now)
+		s.peer.sender.starvedAdmissionEndTickCount = o.engine.tickCount + 2 // Each tick renews it.
+	}
+}
+
+// overtakesStarvedAdmission reports whether a starved group waits for room in this stream's link,
+// and a write of dataBytes would have to wait too. If the group's other link admitted that write,
+// it could count on this one a moment later, and keep it full. It accepts a nil stream.
+func (s *stream) overtakesStarvedAdmission(dataBytes int) bool {
+	return s != nil && s.isActive && s.owner.engine.tickCount < s.peer.sender.starvedAdmissionEndTickCount &&
+		!s.canAssignSequence(dataBytes)
+}
 
 // findStarvedStream returns the stream that has the least to send for a starved group's next
 // acknowledgement, or nil. Records above 2 MiB have their own order (large_records.go).
@@ -59,6 +77,7 @@ func (s *sender) collectStarvedWrites(now time.Duration) {
 	for turn := range s.ready.IterateReadyFlows {
 		if next := turn.PeekItem(); next.owner.findStarvedStream(now) == next {
 			s.starved = append(s.starved, starvedWrite{next, next.owner.acknowledged + 1})
+			s.flow.RecordStarvation(now)
 		}
 	}
 	slices.SortStableFunc(s.starved, func(a, b starvedWrite) int {
@@ -68,7 +87,7 @@ func (s *sender) collectStarvedWrites(now time.Duration) {
 
 // appendStarvedEntries fills b to about limitBytes with the starved writes.
 func (s *sender) appendStarvedEntries(b *batch, limitBytes int, now time.Duration) {
-	for len(s.starved) > 0 && b.weight < limitBytes && s.flow.CanSendStarved(s.getPath(), now) {
+	for len(s.starved) > 0 && b.weight < limitBytes && s.flow.CanSend(s.getPath(), now) && s.flow.CanSendUnacknowledged(now) {
 		next, sequence := s.starved[0].stream, s.starved[0].sequence
 		if next.isClosed || next.position >= sequence || next.mustAwaitLargeRecords() ||
 			!next.takeTurn(b, min(limitBytes-b.weight, int(next.countUnsentBytes(sequence)))) {

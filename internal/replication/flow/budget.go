@@ -116,7 +116,7 @@ func (l *Link) GetAverageBudgetBytes() uint64 { return l.getAverageBudgetBytes()
 // has several connections, and a region several sessions, so later bytes also delay an exposed
 // write. They are therefore admitted like a write of the heaviest group.
 func (l *Link) CanSendUnacknowledged(now time.Duration) bool {
-	if l.region.load.ExposedBytes == 0 || l.inFlightBytes == 0 {
+	if l.region.load.ExposedBytes == 0 || l.inFlightBytes == 0 || l.hasStarvationRoom(now) {
 		return true
 	}
 	return l.CanAcknowledge(Write{UnsentBytes: 1, GroupBytes: math.MaxUint64}, now)

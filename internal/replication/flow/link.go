@@ -30,11 +30,16 @@ type Link struct {
 	measuredWindowBytes float64
 	// holdTime is a moving average of the part of queueDelay that a batch spends at the follower.
 	holdTime time.Duration
+	// overtakenTime is a moving average of the part that the region's other links do not share.
+	overtakenTime time.Duration
 	// roundTrip is Path.RoundTrip at sampleTime.
 	roundTrip          time.Duration
 	saturationDeadline time.Duration
 	// Until suspensionDeadline the link has no minimum budget.
 	suspensionDeadline time.Duration
+	// Until starvationDeadline the link has the window of starvation.go.
+	starvationDeadline time.Duration
+	starvedWindowBytes float64
 	// Log has waited for the link from queueStartTime to queueEndTime, and still does if hasQueue.
 	queueStartTime, queueEndTime time.Duration
 	hasQueue                     bool
@@ -116,6 +121,9 @@ func (l *Link) GetWindowBytes(path Path) uint64 {
 // to its region it takes none once a batch is late. A silent peer's link would otherwise fill its
 // window, and hold that much of the region's budget until its session ends.
 func (l *Link) CanSend(path Path, now time.Duration) bool {
+	if l.hasStarvationRoom(now) {
+		return true
+	}
 	if l.region.load.ExposedBytes > 0 && l.hasLateBatch(now) {
 		return false
 	}
@@ -138,25 +146,11 @@ func (l *Link) ExceedsRegionShare(fraction float64) bool {
 // BudgetTime. Those may follow a late batch, and exceed the window, up to the link's budget.
 func (l *Link) CanSendOverdue(path Path, now time.Duration) bool {
 	budgetBytes := l.getAverageBudgetBytes()
-	if !l.hasLateBatch(now) {
+	if !l.hasLateBatch(now) || l.isStarvedByFollower(now) {
 		budgetBytes = max(budgetBytes, MinBudgetBytes)
 	}
 	return l.CanSend(path, now) || l.GetInFlightBytes() < MinWindowBytes+budgetBytes
 }
-
-// CanSendStarved reports whether the link takes more of a write whose group is starved. If the
-// follower's disk causes most of the delay, the window carries little in each of its commits. The
-// write may then exceed the window. Beside an exposed write, the backlog stays in MinBudgetBytes.
-func (l *Link) CanSendStarved(path Path, now time.Duration) bool {
-	isFollowerSlow := l.holdTime > max(QueueTime, l.queueDelay/2)
-	if isFollowerSlow && (l.region.load.ExposedBytes == 0 || l.region.getBacklogBytes() < MinBudgetBytes) {
-		return l.inFlightBytes < l.GetWindowBytes(path)+maxShortLogBytes
-	}
-	return l.CanSend(path, now) && l.CanSendUnacknowledged(now)
-}
-
-// RecordHoldTime notes for how long the follower had the last batch before it confirmed that.
-func (l *Link) RecordHoldTime(holdTime time.Duration) { l.holdTime += (holdTime - l.holdTime) / 4 }
 
 // RecordQueue notes whether log still waits after the sender has sent what the link takes.
 // A short break does not end the queue, since a client may write only after its last reply.
@@ -251,6 +245,8 @@ func (l *Link) RecordConfirmation(
 	interval := now - l.sampleTime
 	l.addConfirmation(deliveredBytes, wireRate, path.RoundTrip, now)
 	l.updateWindow(bytesPerSecond, interval, max(now-newest.sendTime-path.RoundTrip, 0), path, now)
+	l.updateStarvedWindow(newest.endBytes-newest.startBytes, now-newest.sendTime, interval)
+	l.updateOvertakenTime(oldest.sendTime)
 	regionRate := float64(l.region.deliveredBytes-newest.startRegionBytes) / duration.Seconds()
 	l.region.addConfirmation(deliveredBytes, regionRate, path.RoundTrip, now)
 	if l.isLimitedByBudget() {

@@ -33,6 +33,8 @@ type Region struct {
 	guarantee    Guarantee
 	// deliveredBytes is what all sessions have confirmed.
 	deliveredBytes uint64
+	// confirmedSendTime is the highest Link.confirmedSendTime.
+	confirmedSendTime time.Duration
 	// batches starts at the oldest batch in flight on any link. The timeout of a session bounds it.
 	batches []regionBatch
 }
