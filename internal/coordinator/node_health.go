@@ -100,6 +100,9 @@ func (c *Coordinator) updateHealth(n *node, now time.Duration) {
 	var peers []*health.Sample
 	slowCount := 0
 	for _, other := range n.region.nodes {
+		if other != n && other.isOnProbation(now) {
+			h.sample.HasRelievedPeer = true
+		}
 		switch {
 		case other == n || !other.hasReplied(now):
 		case other.isSlow() || other.health.isCommitting:

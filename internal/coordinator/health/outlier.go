@@ -65,6 +65,8 @@ type Sample struct {
 	ReadsPerSecond, ReadDepth float64
 	// PeerReadLimit is the most reads that another disk of the region completes in a second, or 0 if unknown.
 	PeerReadLimit float64
+	// HasRelievedPeer means that another node of the region is without its groups after a verdict.
+	HasRelievedPeer bool
 	// RunShare is the fraction of Duration in which the process got CPU time when it needed some.
 	RunShare float64
 	// LocalRoundTrip is the shortest round trip to a node of the same region, or 0 if unknown.
@@ -84,7 +86,7 @@ func FindOutlierCause(sample *Sample, peers []*Sample, verdict Cause) Cause {
 	case sample.RunShare < maxStarvedShare: // Its timings say nothing about its disk or network.
 		return Healthy
 	}
-	switch delay := estimateSchedulingDelay(sample, peers); {
+	switch delay := estimateSchedulingDelay(sample, peers) + getContentionAllowance(sample, peers); {
 	case isNetworkSlow(sample, peers, delay):
 		return NetworkSlow
 	case isDiskSlow(sample, peers, delay), verdict == DiskSlow && isProbeSlow(sample, peers, commitTimeFactor):
@@ -126,10 +128,11 @@ func IsRegionStalled(sample *Sample, peers []*Sample) bool {
 	return sample.IsStalled() && len(peers) > 0 && !isCPUStarved(sample, peers)
 }
 
+func (s *Sample) getRunShare() float64 { return s.RunShare }
+
 func isCPUStarved(sample *Sample, peers []*Sample) bool {
-	getShare := func(s *Sample) float64 { return s.RunShare }
 	return sample.RunShare < maxStarvedShare &&
-		sample.RunShare+minShareExcess < getMedian(peers, getShare)
+		sample.RunShare+minShareExcess < getMedian(peers, (*Sample).getRunShare)
 }
 
 // isNetworkSlow requires a long round trip within the region. If the peers have one too, as the

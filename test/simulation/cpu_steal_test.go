@@ -1,0 +1,54 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+)
+
+// addSteal gives n the measurements of a machine with heavy CPU steal, until the faults end.
+func (c *scenario) addSteal(n *node) {
+	c.limitCPU(n.instance.process, 12*time.Millisecond, 20*time.Millisecond, untilEnd)
+	c.addDelayFor(&n.instance.diskDelay, 50*time.Millisecond, untilEnd)
+	c.addDelayFor(&n.instance.sendDelay, 45*time.Millisecond, untilEnd)
+}
+
+// requireSameOwnerFor commits for duration, and requires that the group stays in its epoch.
+func (c *scenario) requireSameOwnerFor(duration time.Duration) {
+	epoch := c.group.record.Epoch
+	if c.measureCommits(duration); c.group.record.Epoch != epoch {
+		c.reportFailure("the group moved to epoch %d, expected epoch %d", c.group.record.Epoch, epoch)
+	}
+}
+
+func TestNodeWithStealKeepsItsGroupsInAnOverloadedRegion(t *testing.T) {
+	runScenario(t, 3, 5*time.Second, func(c *scenario) {
+		c.waitUntilMirrorComplete()
+		for _, n := range c.listNodesOfRegion(east) {
+			if n == c.owner {
+				c.addSteal(n)
+			} else {
+				c.limitCPU(n.instance.process, 18*time.Millisecond, 20*time.Millisecond, untilEnd)
+			}
+		}
+		c.requireSameOwnerFor(time.Minute)
+	})
+}
+
+// The first node is idle without its group, so its verdict ends and no longer limits further ones.
+func TestStealEmptiesOnlyOneNodeOfARegion(t *testing.T) {
+	runScenario(t, 4, 5*time.Second, func(c *scenario) {
+		c.cluster.Timeouts.RebuildDelay = 2 * time.Minute // The final check requires the return.
+		c.waitUntilMirrorComplete()
+		c.addSteal(c.owner)
+		if c.measureCommits(maxSlowNodeTime); c.isOwnedBy(c.owner) {
+			c.reportFailure("node %s has steal and idle peers, and still owns its group", c.owner.name)
+		}
+		c.endAllFaults()
+		c.measureCommits(25 * time.Second)
+		c.requireSuccess(c.owner.instance.engine.CheckReadiness())
+		c.addSteal(c.findNode(c.group.record.Owner.Node))
+		c.requireSameOwnerFor(30 * time.Second)
+		c.endAllFaults()
+		c.measureCommits(c.cluster.Timeouts.RebuildDelay)
+	})
+}
