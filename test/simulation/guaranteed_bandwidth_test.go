@@ -321,7 +321,7 @@ func TestStatusAdvisesAGuaranteeOnlyAfterWritesWaitOnAHealthyLink(t *testing.T) 
 }
 
 func TestStatusWarnsOfALinkBelowTheGuarantee(t *testing.T) {
-	const warning = "below guaranteed_bandwidth"
+	const warning, maxWarningDelay = "below guaranteed_bandwidth", 20 * time.Second
 	runScenario(t, 2, time.Minute, func(c *scenario) {
 		c.restartWithGuarantee()
 		connections := c.connectToNewVolumes(north, north)
@@ -339,6 +339,8 @@ func TestStatusWarnsOfALinkBelowTheGuarantee(t *testing.T) {
 		c.submitBurst(connections, 2*lossWindow) // The first burst may be nearly delivered.
 		startTime := c.now
 		c.waitUntilWarning(warning)
-		t.Logf("warningDelay=%s", c.now-startTime)
+		if delay := c.now - startTime; delay > maxWarningDelay {
+			c.reportFailure("the warning appeared after %s, expected at most %s", delay, maxWarningDelay)
+		}
 	})
 }

@@ -277,3 +277,15 @@ func TestWitnessCopyIsEvictedBeforeItsNodeRefusesWrites(t *testing.T) {
 		c.applyToVolumes(c.group, nbd.CommandTrim, volumes)
 	})
 }
+
+func TestVolumeIsDegradedAfterFailoverToFullWitness(t *testing.T) {
+	runTwoCopyScenario(t, 2, 10*time.Second, func(c *scenario) {
+		c.task.SleepFor(2 * lossWindow)
+		c.stopNode(c.standby)
+		c.task.SleepFor(8 * time.Second)
+		c.blockBackfills()
+		c.requireFailoverTo(c.witness)
+		c.task.SleepFor(lossWindow)
+		c.requireProtection("degraded")
+	})
+}

@@ -61,3 +61,24 @@ func TestSaturatedLinkKeepsTheGuaranteeForLightGroups(t *testing.T) {
 		}
 	}
 }
+
+func TestSaturatedLinkKeepsItsMeasuredBudgetForAHeavyGroup(t *testing.T) {
+	m := newLinkModel(newGuaranteedNode().GetRegion("west"), shareRate)
+	m.runFor(5*time.Second, true)
+	// The smallest log that is not light gets the largest budget among the heavy groups.
+	write := Write{UnsentBytes: writeBytes, GroupBytes: m.GetUnconfirmedLimitBytes()/4 + 1}
+	for m.CanAcknowledge(write, m.now) {
+		m.ReplaceShare(Share{}, Share{ExposedBytes: writeBytes, UnsentBytes: writeBytes})
+	}
+	if exposedBytes := m.load.ExposedBytes; exposedBytes > m.getAverageBudgetBytes() {
+		t.Errorf("exposedBytes=%d, expected at most %d", exposedBytes, m.getAverageBudgetBytes())
+	}
+}
+
+func TestLightGroupsExposeAtMostTheShareOnASaturatedLink(t *testing.T) {
+	m := newLinkModel(newGuaranteedNode().GetRegion("west"), shareRate)
+	m.runFor(5*time.Second, true)
+	if exposedBytes := m.fillBudget(false); exposedBytes > shareBytes {
+		t.Errorf("exposedBytes=%d, expected at most %d", exposedBytes, shareBytes)
+	}
+}
