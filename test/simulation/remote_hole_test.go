@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/internal/wire"
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // Scenarios in which the other regions lack a part of a synchronous volume with one remote copy.
@@ -133,6 +135,22 @@ func TestFlushWaitsForFirstCopyOfEmptiedStandby(t *testing.T) {
 		c.requireBlockedReason("`epochvol volume update first --mode async` ends the wait")
 		c.writeBlocks(2) // Only flushes and FUA writes wait.
 		c.requireFlushSurvivesRegionLoss()
+	})
+}
+
+// The owner cannot distinguish that node from an unreachable one whose disk is intact.
+func TestFlushWaitsForStandbyThatIsDownWithoutItsDisk(t *testing.T) {
+	runScenarioInMode(t, "sync", 1, untilEnd, func(c *scenario) {
+		c.task.SleepFor(2 * lossWindow)
+		c.faults.maxDiskLossCount++
+		c.loseDisk(c.standby, vfs.NewMemory(), untilEnd)
+		c.task.SleepFor(10 * time.Second)
+		c.writeBlocks(2)
+		var err error
+		if c.flushAtOwner() == nil {
+			err = errors.New("a synchronous flush succeeded, and no other region holds blocks 0 and 1")
+		}
+		knownissue.ExpectFailure(t, "A synchronous flush relies on a lost disk until its node returns", err)
 	})
 }
 
