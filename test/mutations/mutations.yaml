@@ -4300,6 +4300,21 @@
     - file: internal/coordinator/promotion.go
       old: "owner != nil && !c.isTimedOut(owner, now) {"
       new: "owner != nil && false {"
+- name: default-probation-never-ends
+  rule: A group returns to a node that was slow once its probation ends, also at the default rebuild_delay
+  test: TestGroupReturnsToSlowNodeAfterDefaultProbation
+  edits:
+    - file: internal/coordinator/returns.go
+      old: "Extend(now, c.options.Cluster.Timeouts.RebuildDelay)"
+      new: "Extend(now, 2*c.options.Cluster.Timeouts.RebuildDelay)"
+- name: heavy-group-uses-guarantee-on-saturated-link
+  rule: On a saturated link, a heavy group has only the measured budget
+  package: ./internal/replication/flow
+  test: TestSaturatedLinkKeepsItsMeasuredBudgetForAHeavyGroup
+  edits:
+    - file: internal/replication/flow/guarantee.go
+      old: " || l.isSaturated() && !l.IsLight(groupBytes) {"
+      new: " {"
 - name: overtaking-shares-a-block
   rule: A write overtakes no write that shares a block with it
   test: TestSmallWriteOvertakesABulkWriteThatWaitsForTheBudget

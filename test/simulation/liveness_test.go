@@ -53,6 +53,7 @@ func (s *simulation) checkLiveness(task *eventloop.Task) {
 		return s.checkRepaired(task)
 	})
 	s.clients.isStopped = true
+	s.waitUntilReturned(task)
 	s.waitUntil(task, recoveryTimeout, func() error {
 		s.forceBlockedGroups(task)
 		if err := s.checkRepaired(task); err != nil {
@@ -136,6 +137,19 @@ func (s *simulation) checkProtected(task *eventloop.Task) error {
 // hasLongProbation reports whether the named node gets its groups back only after recoveryTimeout.
 func (s *simulation) hasLongProbation(name string) bool {
 	return slices.Contains(s.faults.slowNodeNames, name) && s.cluster.Timeouts.RebuildDelay > recoveryTimeout
+}
+
+// waitUntilReturned requires the returns that checkRecordSettled excuses, once their probation ends.
+func (s *simulation) waitUntilReturned(task *eventloop.Task) {
+	maxProbation := s.cluster.Timeouts.RebuildDelay * 10 / 9 // The controller's clock may be 10% slow.
+	s.waitUntil(task, maxProbation+recoveryTimeout, func() error {
+		for _, g := range s.listLiveGroups() {
+			if s.hasLongProbation(g.record.PreferredOwner) {
+				return fmt.Errorf("%s has not returned after the probation: %s", g.name, describeRecord(g.record))
+			}
+		}
+		return nil
+	})
 }
 
 func (s *simulation) checkRecordSettled(record *wire.GroupRecord) error {

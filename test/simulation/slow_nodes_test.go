@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/epochvol/epochvol/internal/config"
 	"github.com/epochvol/epochvol/internal/coordinator/health"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -113,6 +114,23 @@ func TestRateLimitedDiskStaysSlowWhileIdle(t *testing.T) {
 		}
 		slow.instance.diskLimiter = nil
 		c.requireSuccess(c.waitUntilMirrorComplete().instance.engine.CheckReadiness())
+	})
+}
+
+// The final check waits for the end of the probation, and then requires the return.
+func TestGroupReturnsToSlowNodeAfterDefaultProbation(t *testing.T) {
+	runScenario(t, 2, 5*time.Second, func(c *scenario) {
+		c.preemptionPercent = 0
+		c.cluster.Timeouts.RebuildDelay = config.NewCluster().Timeouts.RebuildDelay
+		c.waitUntilMirrorComplete()
+		slowFaults[health.DiskSlow](c, c.owner)
+		c.measureCommits(maxSlowNodeTime)
+		c.requireCause(c.owner, health.DiskSlow)
+		c.endAllFaults()
+		c.waitUntilRepaired()
+		if actual := c.group.record.PreferredOwner; actual != c.owner.name {
+			c.reportFailure("preferred_owner is %q during the probation, expected %s", actual, c.owner.name)
+		}
 	})
 }
 
