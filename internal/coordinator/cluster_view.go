@@ -26,6 +26,12 @@ func (p *placementBatch) createView(edit *recordEdit) *clusterView {
 
 func (v *clusterView) getOwner() *node { return v.coordinator.nodes[v.edit.record.Owner.Node] }
 
+// hasReferenceCopy reports whether the named node has the group's reference. A drain waits for the
+// comparison of that copy, so it must not keep the copy from becoming the standby or the mirror.
+func (v *clusterView) hasReferenceCopy(name string) bool {
+	return name == v.edit.record.ReferenceCopy.GetNode()
+}
+
 func (v *clusterView) GetNode(name string) reconciler.Node {
 	c, n := v.coordinator, v.coordinator.nodes[name]
 	if n == nil {
@@ -39,7 +45,7 @@ func (v *clusterView) GetNode(name string) reconciler.Node {
 		IsReachable:         n.isReachable(v.now),
 		IsConnecting:        n.isConnecting(v.now),
 		IsLeaving:           isLeaving(v.edit.record, n),
-		IsDraining:          n.record.IsDraining,
+		IsDraining:          n.record.IsDraining && !v.hasReferenceCopy(name),
 		IsStopping:          n.record.IsStopping(),
 		IsFull:              n.status.GetIsFull(),
 		IsCopyPaused:        n.status.GetIsFirstCopyPaused(),
@@ -124,6 +130,9 @@ func (v *clusterView) IsEligible(name string, role wire.Role) bool {
 }
 
 func (v *clusterView) CanMirror(name string) bool {
+	if v.hasReferenceCopy(name) {
+		return v.batch.CanMirrorOwner(name, v.edit.record.Owner.Node)
+	}
 	return v.batch.isEligible(v.coordinator.nodes[name], v.getOwner(), replicaset.Mirror, nil)
 }
 

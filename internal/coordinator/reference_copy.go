@@ -89,6 +89,10 @@ func (c *Coordinator) fetchesUncomparedCopy(r *recovery) bool {
 
 // noteReferenceCopy updates the reference in next, which begins the epoch of the candidate of r.
 func (c *Coordinator) noteReferenceCopy(r *recovery, next *wire.GroupRecord) {
+	if hasUnprovenGeneration(r.record) && !r.report.IsLossPossible {
+		r.report.CopyComparison = wire.CopyComparison_COPY_COMPARISON_IMPOSSIBLE
+		beginGeneration(next, r.report, causeCopyUncompared)
+	}
 	if next.ReferenceCopy == nil {
 		if !c.usesUncomparedCopy(r) {
 			return
@@ -137,7 +141,7 @@ func (r *recovery) selectsReferenceMirror() bool {
 // The move would prefer standby, although that may have been filled from the uncompared owner.
 func (c *Coordinator) describeReferenceWait(record *wire.GroupRecord, standby *node) string {
 	n := c.findStore(record.ReferenceCopy)
-	if n == nil || n == standby || n.region != standby.region || n.record.IsDraining {
+	if n == nil || n == standby || n.region != standby.region {
 		return ""
 	}
 	return fmt.Sprintf("the move waits for node %s, which may have the only correct copy. "+
@@ -166,7 +170,8 @@ func (c *Coordinator) listReferenceGroups(n *node) (groups []*group) {
 // describeReferenceDrainWait returns why a drain cannot remove the reference of record.
 func describeReferenceDrainWait(record *wire.GroupRecord) string {
 	return fmt.Sprintf("node %s may have the only correct copy of volume %s, whose owner has not matched it. "+
-		"Start that node, and cancel its drain if no comparison follows. `epochvol node drain %[1]s --force` abandons its copy",
+		"Start that node if it is down. `epochvol node drain %[1]s --force` abandons its copy, "+
+		"and can change the volume's export name",
 		record.ReferenceCopy.Node, record.Volumes[0].Name)
 }
 

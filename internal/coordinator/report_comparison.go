@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
@@ -9,11 +10,14 @@ import (
 )
 
 // While a group has a reference copy, its owner's blocks may differ from those that clients wrote.
-// The reports of that period stay open until the reference matches. A mismatch, and each change of
-// the owner that may change the content again, begins a new generation.
+// The reports of that period stay open until the reference matches. A mismatch, the loss of the
+// reference, and each change of the owner that may change the content again, begin a new generation.
 
-// causeCopyMismatch is the reason in the report of a planned recovery that begins such a generation.
-const causeCopyMismatch recoveryCause = "copy_mismatch"
+// These are the reasons in the report of a planned recovery that begins such a generation.
+const (
+	causeCopyMismatch   recoveryCause = "copy_mismatch"
+	causeCopyUncompared recoveryCause = "copy_uncompared"
+)
 
 // settlePendingReports gives result to each report of record that awaits the comparison.
 func settlePendingReports(record *wire.GroupRecord, result wire.CopyComparison) {
@@ -38,10 +42,25 @@ func (c *Coordinator) hasUnreportedMismatch(g *group) bool {
 	return g.mismatch.epoch == record.Epoch && !g.mismatch.isReferenceIdentical
 }
 
+// hasUnprovenGeneration reports whether an uncompared copy has taken over within the present
+// generation, and its reference no longer exists.
+func hasUnprovenGeneration(record *wire.GroupRecord) bool {
+	for _, report := range slices.Backward(record.Reports) {
+		if report.IsLossPossible {
+			return false
+		}
+		if report.CopyComparison == wire.CopyComparison_COPY_COMPARISON_IMPOSSIBLE {
+			return true
+		}
+	}
+	return false
+}
+
 // isMismatchRestartDue requires a serving owner. Otherwise the restart could be blocked, and would
 // keep the planner from replacing the followers that it waits for.
 func (c *Coordinator) isMismatchRestartDue(g *group, now time.Duration) bool {
-	return c.hasUnreportedMismatch(g) && c.getStatus(g, now).GetIsServing()
+	needsGeneration := c.hasUnreportedMismatch(g) || hasUnprovenGeneration(g.record)
+	return needsGeneration && c.getStatus(g, now).GetIsServing()
 }
 
 // reportUncomparedOwner updates the reports and generations of next, which begins the epoch of the
@@ -54,7 +73,7 @@ func (c *Coordinator) reportUncomparedOwner(r *recovery, next *wire.GroupRecord)
 	isMismatchNew := c.hasUnreportedMismatch(r.group)
 	mayChangeContent := r.record.ReferenceCopy != nil && c.usesUncomparedCopy(r)
 	if isMismatchNew || mayChangeContent {
-		beginGeneration(next, r.report)
+		beginGeneration(next, r.report, causeCopyMismatch)
 	}
 	next.HasCopyMismatch = next.HasCopyMismatch || isMismatchNew
 	switch {
@@ -71,7 +90,7 @@ func (c *Coordinator) reportUncomparedOwner(r *recovery, next *wire.GroupRecord)
 
 // beginGeneration makes report, which begins the epoch of next, that of a possible loss.
 // A lossless fork has no lost writes to itemize, so report.IsComplete stays set.
-func beginGeneration(next *wire.GroupRecord, report *wire.FailoverReport) {
+func beginGeneration(next *wire.GroupRecord, report *wire.FailoverReport, cause recoveryCause) {
 	if report.IsLossPossible {
 		return
 	}
@@ -80,7 +99,7 @@ func beginGeneration(next *wire.GroupRecord, report *wire.FailoverReport) {
 		volume.Generation++
 	}
 	if recoveryCause(report.Reason).isPlanned() {
-		report.Reason = string(causeCopyMismatch)
+		report.Reason = string(cause)
 		next.Reports = append(next.Reports, report)
 	}
 	next.Reports = pruneReports(next.Reports)

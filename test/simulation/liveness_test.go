@@ -48,7 +48,6 @@ func (s *simulation) checkLiveness(task *eventloop.Task) {
 		}
 		if s.now-startTime > operatorDelay {
 			s.forceBlockedGroups(task)
-			s.forceReferenceDrains(task)
 		}
 		return s.checkRepaired(task)
 	})
@@ -331,19 +330,4 @@ func (s *simulation) checkStores() error {
 		}
 	}
 	return nil
-}
-
-// forceReferenceDrains follows the advice for a node that became a reference copy while it drained.
-// A counted standby or mirror must be compared without the operator.
-func (s *simulation) forceReferenceDrains(task *eventloop.Task) {
-	for _, g := range s.listLiveGroups() {
-		name := g.record.ReferenceCopy.GetNode()
-		follower := g.record.FindFollower(name)
-		isComparable := follower != nil && follower.State == wire.FollowerState_FOLLOWER_STATE_COUNTED &&
-			follower.Role != wire.Role_ROLE_WITNESS
-		if s.quorum.nodes[name].GetIsDraining() && !isComparable {
-			request := &epochvolv1.DrainNodeRequest{Name: name, Force: true}
-			_, _ = callAdmin(s, task, (*coordinator.Coordinator).DrainNode, request) // The caller repeats it.
-		}
-	}
 }

@@ -29,3 +29,46 @@ func TestDrainReplacesReferenceMirrorOfGroupWithOneLocalCopy(t *testing.T) {
 		c.requireCorrectCopies()
 	})
 }
+
+// failOverFromDrainingOwner promotes the divergent standby, and returns once the former owner,
+// which drains and is down, has lost its role.
+func (c *scenario) failOverFromDrainingOwner() {
+	c.callFaultPercent = 0
+	c.prepareRebuildFromDivergentOwner()
+	c.failOverToDivergentStandby(func() {
+		c.stopNode(c.owner)
+		c.drainNode(c.owner)
+	})
+	c.task.SleepFor(recoveryTimeout)
+	if state := c.group.record.FindFollower(c.owner.name).GetState(); state != wire.FollowerState_FOLLOWER_STATE_RETIRED {
+		c.reportFailure("the former owner is %s, and the scenario needs a retired one", state)
+	}
+}
+
+func TestReplacedReferenceOfDrainingNodeRepairsTheVolume(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.failOverFromDrainingOwner()
+		c.requireEpochAfter(0, 2) // The return to east waits for the reference.
+		c.endAllFaults()
+		c.waitUntilEpoch(3)
+		c.requireMismatchReport(2)
+		c.requireCorrectCopies()
+	})
+}
+
+func TestReplacedReferenceOfDrainingNodeIsComparedAsMirror(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.failOverFromDrainingOwner()
+		c.cutRegionPower(north, untilEnd)
+		c.waitUntilTrue("east owns the volume", func() bool { return isOwnedByEast(c.group) })
+		generation := c.group.record.Volumes[0].Generation
+		c.endAllFaults()
+		c.requireReferenceCopyKept()
+		c.requireVolumeGeneration(generation + 1)
+		if c.findFollower(wire.Role_ROLE_MIRROR) != c.owner {
+			c.reportFailure("expected the reference as the mirror: %s", describeRecord(c.group.record))
+		}
+		c.requireSuccess(c.promoteGroup(c.task, c.group, true))
+		c.requireCorrectCopies()
+	})
+}

@@ -83,7 +83,12 @@ func (e *epochModel) getFlushedSequence(volumeID uint32) uint64 {
 }
 
 // hasOnlyContentChanged reports whether e ended at a lossless fork, and only the reference copy of
-// lastRecord has begun a generation. Its report then bounds no lost write.
+// lastRecord, or its loss, has begun a generation. Its report then bounds no lost write.
 func (e *epochModel) hasOnlyContentChanged(lastRecord *wire.GroupRecord) bool {
-	return lastRecord.ReferenceCopy != nil && e.report.GetIsLossPossible() && e.report.IsComplete
+	isUnproven := lastRecord.ReferenceCopy != nil
+	if count := len(lastRecord.Reports); count > 0 && !isUnproven {
+		last := lastRecord.Reports[count-1]
+		isUnproven = last.CopyComparison == wire.CopyComparison_COPY_COMPARISON_IMPOSSIBLE && !last.IsLossPossible
+	}
+	return isUnproven && e.report.GetIsLossPossible() && e.report.IsComplete
 }

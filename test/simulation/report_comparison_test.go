@@ -194,6 +194,14 @@ func TestReportStaysOpenWithoutItsReference(t *testing.T) {
 				if c.requireUncomparedReport(2); c.fetchReport(2).ItemizationNote == "" {
 					c.reportFailure("the report has no note, although it can never be complete")
 				}
+				c.waitUntilEpoch(3)
+				c.requireUncomparedReport(3)
+				if report := c.fetchReport(3); report.Reason != "copy_uncompared" || !report.IsLossPossible {
+					c.reportFailure("the report is {%v}, expected copy_uncompared with a possible loss", report)
+				}
+				c.electLeader(0)
+				c.task.SleepFor(time.Minute)
+				c.requireVolumeGeneration(2)
 				c.network.isCallLost = nil
 			})
 		})

@@ -23,6 +23,11 @@ func (b *Batch) PermitsMirror(owner, mirror *wire.NodeRecord) bool {
 	return !mirror.SharesFailureDomain(owner) || !slices.ContainsFunc(b.fleet.regionNodes[owner.Region], isAlternative)
 }
 
+// CanMirrorOwner is canMirror for the named nodes. It does not require the mirror to be available.
+func (b *Batch) CanMirrorOwner(name, ownerName string) bool {
+	return b.canMirror(b.candidates[name], b.candidates[ownerName])
+}
+
 // canMirror reports whether n is permitted as a mirror of owner, and in contact with it.
 func (b *Batch) canMirror(n, owner *candidate) bool {
 	if n.Silence >= MirrorSilenceTimeout || !b.PermitsMirror(owner.record, n.record) {
