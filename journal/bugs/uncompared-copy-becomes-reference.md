@@ -31,6 +31,15 @@
 
 A drain used to abandon the reference without a word. It now needs `--force`, which removes the reference in the group's own record. A drain that began before the failover therefore waits too. Its node keeps its role meanwhile: at first the drain replaced it, so it was never compared, and only `--force` ended the drain.
 
+**A reference that was never compared.** A review of the guarantees found two more ways in which a divergent standby kept generation 1 indefinitely. Both failed in the simulation before their fixes.
+
+| Case | Fix | Rejected |
+|---|---|---|
+| The draining reference was down for long enough to be replaced. A draining node is unavailable, so it never got a role back, and the return to its region did not wait for it | For that group the node counts as not draining. The simulation's operator no longer forces such drains | Advising the operator to cancel the drain, as before: the wrong data is served meanwhile |
+| The reference's disk was lost, or abandoned. The report said that writes may be missing, and promise 6 then requires a new name | A restart begins a generation, with the reason `copy_uncompared`. The reports show that it is due, so it needs no field and survives an election | Keeping the lost reference in the record until that restart, on paper: the reference cannot be removed, and the owner may need its replacement to serve |
+
+The second fix restarts guests whose copy is nearly always correct. It takes an owner's failure during a comparison, and the loss of that owner's disk.
+
 **A witness that was filled from the standby.** A promoted witness fetches its older blocks from the uncompared standby. If an election followed the fetch, the next controller took them for the witness's own copy, and the report had no warning. Only the controller's memory had recorded the earlier attempt. The record now lists the candidate as unverified before the fetch, at the price of one more transaction and seal. `TestWitnessFilledFromUncomparedStandbyIsReportedAfterElection` covers it. The first version also listed the standby of a failback whose volume had no write yet, which ended the move and paused that volume twice.
 
 **Cost.** Between a failback and the mirror's comparison, a takeover waits for `node_timeout` and leaves the region.

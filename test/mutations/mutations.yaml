@@ -4300,6 +4300,27 @@
     - file: internal/coordinator/promotion.go
       old: "owner != nil && !c.isTimedOut(owner, now) {"
       new: "owner != nil && false {"
+- name: draining-reference-unavailable
+  rule: A replaced reference copy is compared although its node drains
+  test: TestReplacedReferenceOfDrainingNodeRepairsTheVolume
+  edits:
+    - file: internal/coordinator/cluster_view.go
+      old: " && !v.hasReferenceCopy(name),"
+      new: ","
+- name: draining-reference-cannot-mirror
+  rule: A reference copy in the owner's region becomes the mirror although its node drains
+  test: TestReplacedReferenceOfDrainingNodeIsComparedAsMirror
+  edits:
+    - file: internal/coordinator/cluster_view.go
+      old: "if v.hasReferenceCopy(name) {"
+      new: "if false {"
+- name: lost-reference-keeps-generation
+  rule: The loss of an unmatched reference copy begins a generation
+  test: TestReportStaysOpenWithoutItsReference
+  edits:
+    - file: internal/coordinator/report_comparison.go
+      old: " || hasUnprovenGeneration(g.record)"
+      new: ""
 - name: default-probation-never-ends
   rule: A group returns to a node that was slow once its probation ends, also at the default rebuild_delay
   test: TestGroupReturnsToSlowNodeAfterDefaultProbation
