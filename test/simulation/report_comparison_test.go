@@ -194,7 +194,9 @@ func TestReportStaysOpenWithoutItsReference(t *testing.T) {
 				if c.requireUncomparedReport(2); c.fetchReport(2).ItemizationNote == "" {
 					c.reportFailure("the report has no note, although it can never be complete")
 				}
-				c.waitUntilEpoch(3)
+				if c.waitUntilEpoch(3); c.findEpoch(c.group, 3).record.Owner.Node != c.standby.name {
+					c.reportFailure("epoch 3 is a move, expected a restart of the uncompared owner")
+				}
 				c.requireUncomparedReport(3)
 				if report := c.fetchReport(3); report.Reason != "copy_uncompared" || !report.IsLossPossible {
 					c.reportFailure("the report is {%v}, expected copy_uncompared with a possible loss", report)
