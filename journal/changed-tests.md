@@ -423,9 +423,11 @@ A model that wrote none of these changes compared each with its earlier form.
 ## The order in which archive holders are wiped
 
 `wipeArchiveHolders` wipes the same two stores, but the group's owner last. If the other holder was the witness and the standby was down, the earlier order destroyed the owner's and the witness's stores within one recovery, which rightly needs a forced promotion. Which node held the second copy depended on the seed.
+
 ## A report that waits for its mirror
 
 `TestMirrorRepairsLostWriteAfterRebuildDelay` waited for a `complete` report while the old owner had restarted and its mirror was down. That answer is wrong if the owner's disk was restored, which only the mirror can tell. The test now waits for the same facts in the record: the whole list and its second copy. It also requires `open` until the mirror returns, and `complete` afterwards.
+
 ## The allocator's limits
 
 A rebuilt standby is now evicted at 94% instead of 89%. These changes have had no independent review.
@@ -480,9 +482,9 @@ Two models that wrote none of the changes compared these entries with their diff
 |---|---|
 | `checkTransaction` | It also let a mirror share a region with a remote follower. That exemption is removed |
 | `checkRecordSettled` | Weaker: with a long `rebuild_delay`, no run requires the return to a node that was slow. Two scenarios with a short delay require it |
-| `TestSaturatedLinkKeepsTheGuaranteeForLightGroups` | Weaker than `TestSaturatedLinkKeepsItsMeasuredBudget`, which it replaced: it no longer bounds a heavy group's exposed bytes. Not repaired |
+| `TestSaturatedLinkKeepsTheGuaranteeForLightGroups` | Weaker than `TestSaturatedLinkKeepsItsMeasuredBudget`, which it replaced: it no longer bounds a heavy group's exposed bytes. Repaired below |
 | `TestStatusWarnsOfALinkBelowTheGuarantee` | Its workload changed after a timeout whose cause is only presumed |
-| The tests of the Kubernetes driver, the store's fixture writer and its deferring filesystem | Not reviewed |
+| The tests of the Kubernetes driver, the store's fixture writer and its deferring filesystem | Reviewed below |
 
 ## The documented disk size
 
@@ -496,8 +498,42 @@ The test is **weaker** until then. Its size, workload and timeouts are the same,
 |---|---|
 | `TestCSIDeletesRestoreOfDeletedSnapshot` | Its claim joins an existing group, since any other is now a clone. Its assertions are the same |
 | The writers of the format 4 fixtures | They add unfilled clones. The store's writer makes a third small commit, so that the last has a frame copy wherever a segment begins |
+
 ## A failover without a reachable full copy
 
 `TestRegionFailsOverWhileAbsentStandbyIsReplaced` expected a failover that no system could perform. `TestFailoverWaitsOnlyWhileEveryFullCopyIsUnreachable` replaces it, keeps its assertions, and adds the return of each copy ([why](bugs/failover-waits-for-former-standby.md)).
 
 The simulation's `checkRecoveryWithinRegion` required every promotion of a mirror to be lossless. It now permits a loss if the report's reason is `region_loss`. Its other rules, and the checks of the loss window and of the report, apply to that promotion too.
+
+## Review of the remaining entries, and of the guarantees
+
+A model that wrote none of the changes read every hunk of the diff from 91abe14 that removes a line from a test. No restored fault test failed.
+
+| Change | As strict as before? | Repair |
+|---|---|---|
+| `TestSaturatedLinkKeepsTheGuaranteeForLightGroups` | No | Two tests bound the exposed bytes: a heavy group's by the measured budget, and light groups' by the share |
+| `checkRecordSettled` | No | `waitUntilReturned` waits for the probation's end, and requires the return. 6 of 1,500 seeds wait there. A new scenario has the default delay |
+| `TestStatusWarnsOfALinkBelowTheGuarantee` | Yes, and the presumed cause is right. With the old workload, seed 1 had 101 writes left a second after the fall, and none after 3 s, which is one sample | It asserts the documented 20 s. The four seeds take 3 to 9 s |
+| The scenario `TestCopyOfUnheardFullWitnessCounts` became a unit test, without an entry | No | It is back as `TestVolumeIsDegradedAfterFailoverToFullWitness` |
+| `TestWriteThatWasFirstSentWithoutItsNumberTakesEffectOnce` is deleted | No. The client now refuses such a node, but nothing tested that | `TestDialFailsIfServerRefusesWriteNumbers` |
+| `client/upgrade_test.go` is deleted | No. The settings that a controller of 91abe14 ignores had guards, and no test | `TestSettingsThatAnEarlierControllerIgnoresAreErrors`. The Go client and `create --no-wait` do not notice an ignored `remote_copies`; the upgrade steps put clients last |
+| `fork_confirmation_test.go` | Stricter. Its three expected failures are assertions, two of them in `remote_hole_test.go` | None |
+| The simulation's `upgrade_test.go` | Yes. The features that it refused are in every live format now, and three other files test the gates of format 4 | None |
+| `TestBudgetFollowsALoadFromIdleWithinASecondAndAHalf` requires 75% instead of 80%, without an entry | The code gives 77%, and has not changed since the test was written. It is no fault test, and its upper bound is the same | None |
+| The scaled exposures of `guaranteed_bandwidth_test.go` | Yes. They follow `guaranteeTime`, and the bound that protects the loss window is lower | None |
+| The Kubernetes driver's tests | Yes. Each keeps its cases and assertions, and the sanity test gains encryption | None |
+| The fixture writers and the deferring filesystem | Yes. They only add content, and no released fixture changed. The channel holds two writes because a commit starts two | None |
+| `TestRandomFaultsOnUnpinnedStandby` | Stricter. Every run requires the path, instead of only a long one | None |
+| The search for leftover devices, the statistics, and the renamed thresholds | Yes | None |
+| `TestFailoverWaitsOnlyWhileEveryFullCopyIsUnreachable`, and `checkRecoveryWithinRegion` | Yes. The first keeps each assertion. The second excuses only a region's loss, which the other checks bound | None |
+
+Three sentences of the guarantees were narrower than at 91abe14. That release's code kept none of the wider promises.
+
+| Sentence | At 91abe14 | Achievable? | Result |
+|---|---|---|---|
+| A flush waits only once a copy's loss is known | It never waited | No. A node that is down without its disk looks like one with it. Data is lost if the home region is lost too | An inherent limit, with an expected failure. The sentence omitted that a controller must register the node |
+| A draining, replaced reference is not compared | The drain discarded it | Yes. A divergent copy kept its export name, although the correct one was up | [Fixed](bugs/uncompared-copy-becomes-reference.md) |
+| A lost reference keeps the export name | The name stayed, and the report was `complete` | Yes. A divergent copy kept its name permanently | Fixed, in the same entry |
+
+Those fixes changed two checks of the simulation, which have had no independent review. `forceReferenceDrains` is deleted, which is stricter.
+`hasOnlyContentChanged` also accepts the epoch that follows a lossless report whose comparison has become impossible.

@@ -2432,7 +2432,7 @@ type Failover struct {
 	State   string `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
 	OldNode string `protobuf:"bytes,8,opt,name=old_node,json=oldNode,proto3" json:"old_node,omitempty"`
 	NewNode string `protobuf:"bytes,9,opt,name=new_node,json=newNode,proto3" json:"new_node,omitempty"`
-	// "region_loss", "node_loss", "disk_loss", "slow_node", "promote" or "copy_mismatch".
+	// "region_loss", "node_loss", "disk_loss", "slow_node", "promote", "copy_mismatch" or "copy_uncompared".
 	Reason string `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
 	// False if no acknowledged write can be missing; the generation is then unchanged.
 	IsLossPossible bool `protobuf:"varint,11,opt,name=is_loss_possible,json=isLossPossible,proto3" json:"is_loss_possible,omitempty"`
