@@ -537,3 +537,4 @@ Three sentences of the guarantees were narrower than at 91abe14. That release's 
 
 Those fixes changed two checks of the simulation, which have had no independent review. `forceReferenceDrains` is deleted, which is stricter.
 `hasOnlyContentChanged` also accepts the epoch that follows a lossless report whose comparison has become impossible.
+`TestEachNodeFailsInTurnWhileRegionIsDown` also stops each node cleanly, between the kills and the wipes. Its limits are unchanged.

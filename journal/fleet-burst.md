@@ -44,7 +44,7 @@ One run of 270 s on the second cluster. East was cut off and killed in a burst. 
 |---|---|
 | East is `failed`; its last volume is writable, by the incident | After 10.5 s; 11.0 s |
 | The killed node's last volume is writable, by the incident | After 4.7 s |
-| Longest outage of a volume, from its last reply | **25.8 s**, against a target of 15 s from the fault. That includes any stall of the burst before the fault |
+| Longest outage of a volume, from its last reply | **25.8 s** |
 | Acknowledged writes lost; the oldest | 344; 0.09 s before the fault |
 | Worst lag | 1.36 s |
 | Carried after the burst, of 74,100 blocks/s | 64,000 to 73,000, with backlogs of up to 105 s |
@@ -53,7 +53,17 @@ One run of 270 s on the second cluster. East was cut off and killed in a burst. 
 
 No generator's request failed, and `check` found no violation. The fio jobs of the four attached volumes of east failed, as a lossy failover requires.
 
-The stores were too full for three copies in two regions. Two minutes after the return, 33 volumes still had one full copy, and 3 were `exposed`. `status` estimated 11 hours for a backfill that the region's activation outran within seconds. Neither was examined.
+The stores were too full for three copies in two regions. Two minutes after the return, 33 volumes still had one full copy, and 3 were `exposed`. `status` estimated 11 hours for a backfill that the region's activation outran within seconds.
+
+The logs of that run showed three bugs, each reproduced in the simulation. The run was not repeated.
+
+| Observation | Cause |
+|---|---|
+| The long outages | They followed the node's kill, not the region's loss. 57 groups without a complete mirror waited about 22 s for that node, and [its incident omitted them](bugs/incident-omits-waiting-volumes.md) |
+| Volumes with one full copy | Their standbys were among the 83 still pending, and they had no complete mirror. Nodes dropped 165 mirror copies from the minute of the return on, and [took even a second copy for a third](bugs/mirror-evicted-for-a-returned-standby.md) |
+| The estimate | It [counted the wait in the queue](bugs/backfill-estimate-counts-the-queue.md) |
+
+Two observations remain unexplained: the 3 to 9 `exposed` volumes during the resynchronization, and a stall of 34.9 s on a synchronous volume of west. The status named no volume, and the stall has no time.
 
 ## Question 3, written before the run
 A commit of up to 64 KiB now has one round of syncs. Does every acknowledged write survive when a node, a region and all machines lose power, on disks that drop unsynced writes? One machine cannot cut the power of one process. Six small nodes answer it.

@@ -80,3 +80,13 @@ After the switch, two scenarios failed. One lacked the reason for a successor's 
 - `planSlowMirror` and `planSuccessorContact` detect a failure, and retire that mirror directly. The first has to act on a status of any version.
 - `planVacating` selects the node that a group leaves, which is an input of the target.
 - The rest of `planRecord` updates other fields: moves, snapshots, reports and tenants.
+
+## Recovery and reports stay in `Coordinator`
+`rebuild` became a package because it is a function from dumps to records. Recovery and reports are not: they alternate calls to nodes with reads of the live cache, which can change at each call.
+
+| Part | Files | Lines | Methods of `Coordinator` that it calls in other files | Its methods that other files call |
+|---|---|---|---|---|
+| Recovery | 15 | 1,965 | 26 | 18 |
+| Reports | 12 | 1,353 | 15 | 17 |
+
+Both also use the fields of `group` and `node` directly. Moving the files would replace those calls by an interface of the same size, and export both types, without making anything testable alone. A useful boundary is the reconciler's: a pure choice of the fork and the candidate from a description of the replicas, with the I/O left behind. That is a rewrite of the code that decides which writes survive, and needs the side-by-side comparison that the reconciler had. It was not attempted. `fork.go` is already pure, and is where it would start.

@@ -1,9 +1,13 @@
 package wire
 
-// FindCompleteStandby returns the counted standby if it has reported a whole copy, or nil.
+import "slices"
+
+// FindCompleteStandby returns the counted standby if it has reported a whole copy, and has been
+// compared since its region last failed. Otherwise it returns nil.
 func (r *GroupRecord) FindCompleteStandby() *Follower {
-	if r.GetIsStandbyUnproven() {
+	standby := r.FindCountedFollower(Role_ROLE_STANDBY)
+	if r.GetIsStandbyUnproven() || slices.Contains(r.GetUnverifiedNodes(), standby.GetMember().GetNode()) {
 		return nil
 	}
-	return r.FindCountedFollower(Role_ROLE_STANDBY)
+	return standby
 }

@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	cleanStop          = "clean stop"
 	followerLossTarget = time.Second
 	// maxOutagePause applies on a busy machine too. A volume that waits for node_timeout exceeds it.
 	maxOutagePause = 20 * time.Second
@@ -28,18 +29,28 @@ func (c *testCluster) waitForThreeCopiesWithout(failedRegion string) {
 	})
 }
 
-// failAndRestartNode runs the subcommand fault of `local` on nodeName, starts that node once it
-// has lost its roles, and checks the longest pause of every volume until the copies are complete.
+// failAndRestartNode applies fault, which is cleanStop or a subcommand of `local`, to nodeName. It
+// starts that node once it has lost its roles, and checks the longest pause of every volume until
+// the copies are complete.
 func (l *testLoad) failAndRestartNode(nodeName, fault, failedRegion string) {
 	l.t.Helper()
 	c := l.cluster
 	l.ResetVolumeStatistics()
-	c.runLocal(fault, nodeName)
-	// A takeover begins after 3 s, and no handover can lead to the stopped node.
+	// No handover can lead to the failed node. Its volumes leave before a clean stop has ended, and
+	// 3 s after a kill.
 	isOwned := map[string]bool{}
-	for _, v := range c.listVolumes() {
-		isOwned[v.Name] = v.Node == nodeName
+	addOwnedVolumes := func() {
+		for _, v := range c.listVolumes() {
+			isOwned[v.Name] = isOwned[v.Name] || v.Node == nodeName
+		}
 	}
+	addOwnedVolumes()
+	if fault == cleanStop {
+		c.terminateProcess(nodeName)
+	} else {
+		c.runLocal(fault, nodeName)
+	}
+	addOwnedVolumes()
 	c.waitForVolumes("no role on "+nodeName, func(v *volume) bool {
 		roleNodes := []string{v.GetNode(), v.GetWitnessNode(), v.GetMirrorNode()}
 		return v.GetIsServing() && !slices.Contains(roleNodes, nodeName)
@@ -82,7 +93,7 @@ func TestEachNodeFailsInTurnWhileRegionIsDown(t *testing.T) {
 	}
 
 	// In this order each node owns volumes when it fails: those of its region's previous fault.
-	for _, fault := range []string{"kill", "wipe"} {
+	for _, fault := range []string{"kill", cleanStop, "wipe"} {
 		for _, nodeName := range []string{"west-1", "north-1", "west-2", "north-2"} {
 			load.failAndRestartNode(nodeName, fault, "east")
 		}

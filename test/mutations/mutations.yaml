@@ -4293,6 +4293,13 @@
     - file: internal/coordinator/promotion.go
       old: "if !hasOnlyCopy ||"
       new: "if true || !hasOnlyCopy ||"
+- name: uncompared-standby-makes-mirror-evictable
+  rule: A mirror is a second copy until the returned standby has been compared
+  test: TestMirrorKeepsItsCopyUntilTheReturnedStandbyIsComplete
+  edits:
+    - file: internal/wire/standby.go
+      old: "|| slices.Contains("
+      new: "|| false && slices.Contains("
 - name: returned-mirror-precedes-owner
   rule: A returned mirror waits for its owner, which loses nothing
   test: TestOwnerThatReturnsAfterItsMirrorLosesNothing

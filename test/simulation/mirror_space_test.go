@@ -174,3 +174,23 @@ func (c *scenario) trimFillerBelow(n *node, offset uint64, percent capacity.Perc
 	s.SetHorizon(fillerGroup, sequence)
 	n.instance.RunBlocking(func() { _, _ = s.CommitMutations() }, func() {})
 }
+
+// The returned standby counts again at once, long before it has caught up and has been compared.
+func TestMirrorKeepsItsCopyUntilTheReturnedStandbyIsComplete(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.callFaultPercent = 0
+		mirror := c.waitUntilMirrorComplete()
+		c.cutRegionPower(north, 30*time.Second)
+		c.task.SleepFor(10 * time.Second)
+		c.writeBlocks(2, 3)
+		c.fillNodeExactly(mirror, capacity.EvictionLimit)
+		c.blockBackfills()
+		c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_RESYNCING)
+		c.task.SleepFor(10 * time.Second)
+		c.requireFullCopyCount(2)
+		c.blockSessions(nil)
+		c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_ACTIVE)
+		c.waitUntilTrue("the third copy is evicted", func() bool { return !c.hasWholeLog(mirror) })
+		mirror.instance.store.DeleteReplica(fillerGroup)
+	})
+}
