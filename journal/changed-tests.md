@@ -538,3 +538,15 @@ Three sentences of the guarantees were narrower than at 91abe14. That release's 
 Those fixes changed two checks of the simulation, which have had no independent review. `forceReferenceDrains` is deleted, which is stricter.
 `hasOnlyContentChanged` also accepts the epoch that follows a lossless report whose comparison has become impossible.
 `TestEachNodeFailsInTurnWhileRegionIsDown` also stops each node cleanly, between the kills and the wipes. Its limits are unchanged.
+
+## Overwrites on full nodes
+
+A standby at its limit now [stores overwrites](bugs/provisioned-ranges-get-enospc.md), so some scenarios no longer reached their state.
+
+| Test | Change |
+|---|---|
+| `fillStandbyAndStopItsStream` | Stops the stream with a new block instead of an overwrite |
+| `TestOverwritesThatFillAFollowerAreRefusedFirst/witness` | Fills the standby to 107% instead of 97%, so that the overwrites still go to the witness |
+| `TestOverwriteSucceedsWhileBothFollowersAreAtTheirLimit` | An expected failure, replaced by the assertions of `TestOverwritesSucceedOnFullNodes` |
+| `TestProvisionedRangesAreWritableOnFullNode` | Divided into one test for each rule. The allocated range is no longer under a snapshot, where `ENOSPC` is an inherent limit. It is overwritten four times, and must succeed |
+| `TestOnlyListingsOfContextsAcceptWildcards` | Also expects `x-epochvol:copy-on-write` |

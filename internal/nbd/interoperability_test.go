@@ -67,6 +67,7 @@ func TestLibnbd(t *testing.T) {
 	path, content := writeRandomFile(t)
 	runTool(t, "nbdcopy --flush", path, f.GetURI("disk"))
 	expectOutput(t, runTool(t, "nbdinfo --map "+f.GetURI("disk")), "1048576 2097152 3 hole,zero")
+	expectOutput(t, runTool(t, "nbdinfo --map=x-epochvol:copy-on-write "+f.GetURI("disk")), fmt.Sprint("0 ", volumeBytes, " 0"))
 	runTool(t, "nbdcopy", f.GetURI("disk"), path)
 	actual, err := os.ReadFile(path)
 	if err != nil || len(actual) != volumeBytes || !bytes.Equal(actual[:len(content)], content) {

@@ -47,6 +47,9 @@ const (
 	allocationContextName = "base:allocation"
 	qemuNamespace         = "qemu:"
 	bitmapContextPrefix   = qemuNamespace + "dirty-bitmap:"
+
+	epochvolNamespace      = "x-epochvol:"
+	copyOnWriteContextName = epochvolNamespace + "copy-on-write"
 )
 
 const (

@@ -8,9 +8,13 @@ import (
 )
 
 // The IDs of the selected metadata contexts. The dirty bitmaps have consecutive IDs.
+//
+// The specification permits ENOSPC for an allocated extent only for reasons that another context
+// defines. That is the purpose of copyOnWriteContextName, whose definition is in docs/nbd.md.
 const (
 	allocationContextID  = 1
 	firstBitmapContextID = 2
+	copyOnWriteContextID = 1 << 16
 )
 
 // BaseLister is an Export that has a dirty bitmap for each of its bases.
@@ -27,15 +31,18 @@ func listBases(export Export) []Base {
 
 // metaContexts is a set of metadata contexts of one export.
 type metaContexts struct {
-	hasAllocation bool
-	bases         []Base
+	hasAllocation, hasCopyOnWrite bool
+	bases                         []Base
 }
 
 func (m metaContexts) countContexts() int {
-	if m.hasAllocation {
-		return 1 + len(m.bases)
+	count := len(m.bases)
+	for _, isSelected := range [...]bool{m.hasAllocation, m.hasCopyOnWrite} {
+		if isSelected {
+			count++
+		}
 	}
-	return len(m.bases)
+	return count
 }
 
 // prepareRequest asks a block status request for the contexts.
@@ -62,7 +69,7 @@ func (h *serverHandshake) handleMetaContext(ctx context.Context, data []byte) {
 		return
 	}
 	if !isSelection && len(queries) == 0 {
-		queries = []string{"base:", qemuNamespace}
+		queries = []string{"base:", qemuNamespace, epochvolNamespace}
 	}
 	contexts, err := h.findContexts(ctx, name, queries)
 	if err != nil {
@@ -78,11 +85,17 @@ func (h *serverHandshake) handleMetaContext(ctx context.Context, data []byte) {
 	for index, base := range contexts.bases {
 		h.appendContext(firstBitmapContextID+uint32(index), bitmapContextPrefix+base.Name)
 	}
+	if contexts.hasCopyOnWrite {
+		h.appendContext(copyOnWriteContextID, copyOnWriteContextName)
+	}
 	h.appendOptionReply(replyAck, nil)
 }
 
 func (h *serverHandshake) findContexts(ctx context.Context, exportName string, queries []string) (metaContexts, error) {
-	contexts := metaContexts{hasAllocation: h.isContextQueried(allocationContextName, queries)}
+	contexts := metaContexts{
+		hasAllocation:  h.isContextQueried(allocationContextName, queries),
+		hasCopyOnWrite: h.isContextQueried(copyOnWriteContextName, queries),
+	}
 	if !slices.ContainsFunc(queries, func(query string) bool { return strings.HasPrefix(query, qemuNamespace) }) {
 		return contexts, nil
 	}

@@ -13,6 +13,8 @@ const (
 	optionListContexts, optionSetContexts uint32 = 9, 10
 
 	allocationContext, bitmapA, bitmapB = "base:allocation", "qemu:dirty-bitmap:a", "qemu:dirty-bitmap:b"
+
+	copyOnWriteContext = "x-epochvol:copy-on-write"
 )
 
 // bitmapExport is its own backend. It is unallocated, and the first Base.Sequence bytes are dirty.
@@ -79,7 +81,7 @@ func (c rawClient) expectStatusChunk(flags uint16, payload ...uint32) {
 
 func TestOnlyListingsOfContextsAcceptWildcards(t *testing.T) {
 	client := dialBitmapExport(t, &bitmapExport{})
-	client.expectContexts(optionListContexts, nil, 0, allocationContext, bitmapA, bitmapB)
+	client.expectContexts(optionListContexts, nil, 0, allocationContext, bitmapA, bitmapB, copyOnWriteContext)
 	client.expectContexts(optionListContexts, []string{"base:"}, 0, allocationContext)
 	client.expectContexts(optionListContexts, []string{bitmapB, "qemu:dirty", "other:", ""}, 0, bitmapB)
 	client.expectContexts(optionSetContexts, nil, 0)
@@ -97,6 +99,15 @@ func TestBlockStatusHasOneChunkForEachContext(t *testing.T) {
 	client.expectStatusChunk(0, 1, 100, 3)
 	client.expectStatusChunk(0, 2, 10, 1, 90, 0)
 	client.expectStatusChunk(1, 3, 20, 1, 80, 0)
+}
+
+func TestCopyOnWriteContextCoversTheRequest(t *testing.T) {
+	const contextID = 1 << 16
+	client := dialBitmapExport(t, &bitmapExport{})
+	client.expectContexts(optionListContexts, []string{"x-epochvol:"}, 0, copyOnWriteContext)
+	client.expectContexts(optionSetContexts, []string{copyOnWriteContext}, contextID, copyOnWriteContext)
+	client.requestBlockStatus("disk", 0)
+	client.expectStatusChunk(1, contextID, 100, 0)
 }
 
 func TestSelectionOfContextsReplacesThePreviousOne(t *testing.T) {

@@ -83,6 +83,10 @@ func lacksExtents(request *Request) bool {
 // appendBlockStatus encodes one chunk for each selected context.
 func appendBlockStatus(output []byte, request *serverRequest) []byte {
 	header, bitmaps := request.header, request.Bitmaps
+	if request.connection.features.contexts.hasCopyOnWrite {
+		extents, isLast := []Extent{{LengthBytes: uint64(header.length)}}, request.OmitsAllocation && len(bitmaps) == 0
+		output = appendExtents(output, header, copyOnWriteContextID, extents, isLast)
+	}
 	if !request.OmitsAllocation {
 		output = appendExtents(output, header, allocationContextID, request.Extents, len(bitmaps) == 0)
 	}

@@ -62,7 +62,6 @@ func (e *Engine) admitWrites(now time.Duration) {
 	if a.owners.GetItemCount() == 0 || e.isShuttingDown {
 		return
 	}
-	isFull := e.isFull()
 	for turn := a.owners.GetNextFlow(); turn != nil; turn = a.owners.GetNextFlow() {
 		o := turn.PeekItem()
 		if o.reorderWaitingWrites(now) {
@@ -101,7 +100,7 @@ func (e *Engine) admitWrites(now time.Duration) {
 			e.chargeBulkWrite(w)
 			o.waitingWrites.popFront()
 			o.announceNextWrite()
-			o.admitWrite(w, isFull || !e.store.CanFit(uint64(len(w.record.Data))) || o.findFollowerSpace(w, now) == store.SpaceFull, now)
+			o.admitWrite(w, now)
 			writes.ReleaseObject(w)
 			o.loadEdges(maxPreparedWriteCount - 1)
 		}
@@ -114,11 +113,7 @@ func (o *owner) hasWriteReady(now time.Duration) bool {
 		return false
 	}
 	w := *o.waitingWrites.getItem(0)
-	if w.record.Kind != store.KindWrite {
-		return w.hasEdgesLoaded() && o.reduceZeroing(w) && o.decideZeroingSpace(w, now)
-	}
-	return w.hasEdgesLoaded() && o.findFollowerSpace(w, now) != store.SpaceThrottled &&
-		o.decideGrowth(w, now)
+	return w.hasEdgesLoaded() && (w.record.Kind == store.KindWrite || o.reduceZeroing(w)) && o.decideSpace(w, now)
 }
 
 // takeStoreSpace returns false if the write must wait for resumeAdmission.
@@ -167,9 +162,9 @@ func (e *Engine) resumeAdmission() {
 	e.scheduleWork()
 }
 
-func (o *owner) admitWrite(w *write, isStoreFull bool, now time.Duration) {
+func (o *owner) admitWrite(w *write, now time.Duration) {
 	defer o.releaseEdges(w)
-	if w.record.Kind == store.KindWrite && isStoreFull || w.growth.isRefused {
+	if w.growth.isRefused {
 		w.request.CompleteRequest(blockio.ErrNoSpace)
 		return
 	}
@@ -177,10 +172,13 @@ func (o *owner) admitWrite(w *write, isStoreFull bool, now time.Duration) {
 		w.request.CompleteRequest(err)
 		return
 	}
+	o.noteWitnessOnlyWrite(w, now)
 	needsConfirmation := w.request.IsFUA && w.handle.isSynchronous
 	o.appendRecord(logEntry{
 		record: w.record.RetainRecord(), request: w.request, needsConfirmation: needsConfirmation, wasHeld: w.wasHeld,
 		times: writeTimes{arrivalTime: w.request.StartTime, appendTime: now},
+
+		isOverwriteOnStandby: o.standby != nil && o.standby.takesOverwrite(w),
 	})
 	o.updateExposure()
 	o.updateEdgeBlocks(&w.record)

@@ -48,7 +48,7 @@ func (s *stream) hasBudgetFor(sequence store.Sequence, now time.Duration) bool {
 	if sequence <= s.end {
 		return true
 	}
-	if sequence > o.confirmed && (!p.isReachable(now) || p.sender.isYielding || !p.isWithinSpaceShare()) {
+	if sequence > o.confirmed && (!p.isReachable(now) || p.sender.isYielding || !s.hasSpaceFor(sequence)) {
 		return false
 	}
 	if s.mustAwaitTurn(sequence) {

@@ -8,7 +8,7 @@ import (
 )
 
 // A write that would take a node beyond its group's growth limit (package capacity) is admitted
-// only if it is an overwrite on that node. The index is read for no other write.
+// only if it is an overwrite on that node.
 
 // Above dominantGrowthShare, a writer may not leave a standby that it has filled to the witness.
 const dominantGrowthShare = 0.5
@@ -62,25 +62,16 @@ func (f nodeFill) findGrowthSpace(dataBytes uint64, share float64) store.SpaceSt
 	return store.SpaceAvailable
 }
 
-// decideGrowth sets w.growth.isRefused for the first waiting write. It returns false if w must wait.
-func (o *owner) decideGrowth(w *write, now time.Duration) (isDecided bool) {
+// findGrowthSpace applies the growth limits of the owner's node and of the followers to w.
+func (o *owner) findGrowthSpace(w *write, now time.Duration) store.SpaceState {
 	if w.growth.effect == effectOverwrite && len(w.record.Data) == 0 || w.growth.effect == effectReduction {
-		w.growth.isRefused = false
-		return true
-	}
-	if w.growth.effect == effectLookupRunning {
-		return false
+		return store.SpaceAvailable
 	}
 	state := o.findRemoteGrowthSpace(w, now)
 	if w.growth.effect != effectOverwrite {
 		state = max(state, o.findLocalGrowthSpace(w.getRequiredBytes()))
 	}
-	if state != store.SpaceAvailable && w.growth.effect == effectUnknown {
-		o.lookUpEffect(w)
-		return false
-	}
-	w.growth.isRefused = state == store.SpaceFull
-	return state != store.SpaceThrottled
+	return state
 }
 
 func (o *owner) findLocalGrowthSpace(dataBytes uint64) store.SpaceState {
@@ -131,7 +122,7 @@ func (s *stream) findGrowthSpace(w *write, now time.Duration) (state store.Space
 		// The pending writes stop at the reserve until the follower has reported the shares.
 		state = fill.findGrowthSpace(0, 1)
 	}
-	if dataBytes > fill.freeBytes {
+	if dataBytes > s.getWritableBytes(w, now) {
 		state = store.SpaceFull
 	}
 	if space.GetIsEvicting() {
@@ -140,8 +131,8 @@ func (s *stream) findGrowthSpace(w *write, now time.Duration) (state store.Space
 	return state, share
 }
 
-// lookUpEffect finds out whether w frees as many blocks as it writes. After an error only the
-// limits of the classes apply to w.
+// lookUpEffect finds out whether w frees as many blocks as it writes. After an error w counts
+// as growth.
 func (o *owner) lookUpEffect(w *write) {
 	w.growth.effect = effectLookupRunning
 	if w.record.Kind != store.KindWrite {
@@ -157,10 +148,7 @@ func (o *owner) lookUpEffect(w *write) {
 		return err
 	}, func(err error) {
 		w.growth.effect = effectGrowth
-		if err != nil {
-			oldestSequence = end + 1
-		}
-		if oldestSequence > pinnedEnd {
+		if err == nil && oldestSequence > pinnedEnd {
 			w.growth.effect, w.growth.oldestSequence = effectOverwrite, oldestSequence
 		}
 		o.scheduleAdmission()

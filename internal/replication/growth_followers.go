@@ -19,3 +19,13 @@ func (s *stream) getFreeableStart() (start store.Sequence) {
 func (s *stream) isOverwriteOnFollower(w *write) bool {
 	return w.growth.effect == effectOverwrite && w.growth.oldestSequence > s.getFreeableStart()
 }
+
+// takesOverwrite reports whether the follower's limit does not apply to w: w would extend its last
+// range, which has every version that w replaces. During an eviction a drill may still retain those.
+func (s *stream) takesOverwrite(w *write) bool {
+	if !s.isOverwriteOnFollower(w) || s.peer.space.GetOverwriteBytes() == 0 || s.peer.space.GetIsEvicting() {
+		return false
+	}
+	isAtEnd := s.isFlowing() && s.hasConfirmation && s.end >= s.owner.logStart
+	return isAtEnd && w.growth.oldestSequence > store.Sequence(s.rangeBounds[len(s.rangeBounds)-2])
+}

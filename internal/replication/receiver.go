@@ -25,7 +25,7 @@ type receiver struct {
 	assemblingGroups []*group
 	// heldPrefixes are due in the next reply.
 	heldPrefixes []*wire.RecordPrefix
-	zeroings     receivedZeroings
+	effects      receivedEffects
 	// pendingBytes is what a remote peer has added to the next commit.
 	pendingBytes int
 	// changedGroups have a confirmation due.
@@ -78,7 +78,7 @@ func (r *receiver) applyHeldBatches() {
 			e.waitForSpace(r.applyHeldBatches)
 			return
 		}
-		if r.startZeroingLookup(*r.held.getItem(0)) {
+		if r.startEffectLookup(*r.held.getItem(0)) {
 			return
 		}
 		message := r.held.popFront()

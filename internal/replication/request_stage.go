@@ -77,9 +77,9 @@ func (o *owner) getAdmissionStage() string {
 	switch first := *o.waitingWrites.getItem(0); {
 	case !first.hasEdgesLoaded(), first.growth.effect == effectLookupRunning:
 		return stageDiskRead
-	case o.engine.admission.isWaitingForSpace:
+	case o.engine.admission.isWaitingForSpace, o.findLocalSpace(first) != store.SpaceAvailable:
 		return stageStoreSpace
-	case o.findFollowerSpace(first, o.engine.getTime()) == store.SpaceThrottled:
+	case o.findFollowerSpace(first, o.engine.getTime()) != store.SpaceAvailable:
 		return stageFollowerSpace
 	}
 	return stageAdmission

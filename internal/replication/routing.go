@@ -66,8 +66,7 @@ func (o *owner) updateStreams(now time.Duration) {
 		s.sendCompleteCopies(now)
 		// An inactive stream carries no data, and a full witness needs it to release its ranges.
 		if s.isStopped && (!s.isActive || s.isMirror() || s.needsRestart(now)) && now-s.stopTime >= flow.StallTimeout {
-			s.isStopped, s.retriedEnd = false, s.end
-			s.restartStream()
+			s.retryStream()
 		}
 		if !s.isStarted || s.isFlowing() && s.sentHorizon < o.getHorizon() && o.engine.tickCount%2 == 0 {
 			s.enqueueStream()

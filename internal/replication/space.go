@@ -77,27 +77,20 @@ func (e *Engine) pollSpace() {
 
 // findFollowerSpace returns SpaceFull if w fits in no remote follower that grants a lease, and
 // SpaceThrottled if that depends on the space that the node's unconfirmed writes will take, or
-// that an eviction, there or on this node, will free.
+// that an eviction there will free.
 func (o *owner) findFollowerSpace(w *write, now time.Duration) store.SpaceState {
 	dataBytes, state := w.getRequiredBytes(), store.SpaceFull
 	if dataBytes == 0 {
 		return store.SpaceAvailable
 	}
-	if e := o.engine; e.isFreeingSpace() && (e.isFull() || !e.store.CanFit(dataBytes)) {
-		return store.SpaceThrottled
-	}
-	if o.mustLeaveSpaceShare(now) || o.mustAwaitFreedVersions(now) {
+	if o.mustLeaveSpaceShare(now) || o.mustAwaitFreedVersions(now) || o.standby.mustStoreMissedLog(now) {
 		return store.SpaceThrottled
 	}
 	for _, s := range [...]*stream{o.standby, o.witness} {
-		if !s.hasLease(now) {
+		if !s.hasLease(now) || s == o.witness && o.mustAwaitStandby(w, now) {
 			continue
 		}
-		freeBytes := s.getFreeBytes(now)
-		if w.growth.effect == effectReduction { // It needs the follower's reserve only until it is applied.
-			freeBytes = s.peer.getFreeBytesWithReserve()
-		}
-		switch {
+		switch freeBytes := s.getWritableBytes(w, now); {
 		case s.peer.getPendingBytes()+dataBytes <= freeBytes && s.hasAdmissionShare(dataBytes):
 			return store.SpaceAvailable
 		case dataBytes <= freeBytes || s.peer.space.GetIsEvicting():
@@ -119,12 +112,31 @@ func (o *owner) mustLeaveSpaceShare(now time.Duration) bool {
 	return hasBacklog && o.engine.isShared() && s.isCurrent(now)
 }
 
-// mustAwaitFreedVersions reports whether the group's log beyond the horizon is large, while the
-// node's log exceeds half of its free space. Overwritten versions stay live until the horizon passes them.
+// mustAwaitFreedVersions ends with the confirmations, so that full followers lead to a refusal.
 func (o *owner) mustAwaitFreedVersions(now time.Duration) bool {
+	return now-o.progressTime < reserveReleaseDelay && o.retainsTooManyVersions()
+}
+
+// retainsTooManyVersions reports whether the group's log beyond the horizon is large, while the
+// node's log exceeds both half of its free space and its share of the space for overwrites.
+// Overwritten versions stay live until the horizon passes them.
+func (o *owner) retainsTooManyVersions() bool {
 	e, logBytes := o.engine, o.countBytesBetween(o.getHorizon(), o.appended)
-	return logBytes > lightGroupBytes && now-o.progressTime < reserveReleaseDelay &&
-		e.admission.retainedBytes > e.getUnclaimedBytes(capacity.ClassOwner)/2
+	return logBytes > lightGroupBytes && e.admission.retainedBytes > e.getUnclaimedBytes(capacity.ClassOwner)/2 &&
+		e.admission.retainedBytes > e.store.GetOverwriteBytes()/uint64(len(e.peerList)+1)
+}
+
+// getWritableBytes returns the space that the follower has reported for requests with w's effect.
+func (s *stream) getWritableBytes(w *write, now time.Duration) uint64 {
+	switch {
+	case w.growth.effect == effectReduction: // It needs the reserve only until it is applied.
+		return s.peer.getFreeBytesWithReserve()
+	case s.takesOverwrite(w):
+		return max(s.getFreeBytes(now), s.peer.space.GetOverwriteBytes())
+	case s.mayCrossLimit(w.getRequiredBytes(), now): // Only the first byte must fit.
+		return s.getFreeBytes(now) + w.getRequiredBytes() - 1
+	}
+	return s.getFreeBytes(now)
 }
 
 // getFreeBytes returns the space that the follower has reported for new writes of the group.
@@ -155,6 +167,11 @@ func (s *stream) needsRestart(now time.Duration) bool {
 
 // getPendingBytes returns what the peer may still have to store for this node, beyond its last report.
 func (p *peer) getPendingBytes() uint64 { return p.unconfirmedBytes + p.space.GetUnappliedBytes() }
+
+// hasSpaceFor reports whether the follower will store sequence without delay.
+func (s *stream) hasSpaceFor(sequence store.Sequence) bool {
+	return s.peer.isWithinSpaceShare() || s == s.owner.standby && s.owner.getEntry(sequence).isOverwriteOnStandby
+}
 
 // isWithinSpaceShare reports whether the peer could store as many pending bytes for every node as for this one.
 func (p *peer) isWithinSpaceShare() bool {

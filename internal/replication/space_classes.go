@@ -22,7 +22,7 @@ type classSpace struct {
 	optionalCopies
 	witnessLogs       witnessLogs
 	witnessEviction   witnessEviction
-	withdrawal        reserveWithdrawal
+	withdrawal        releasePeriod
 	isFilesystemShort bool
 }
 
@@ -153,6 +153,7 @@ func (e *Engine) describeSpace() *wire.FollowerSpace {
 	space := &wire.FollowerSpace{
 		FreeBytes:      e.getFreeBytes(capacity.ClassStandby),
 		UnappliedBytes: usage.UnappliedBytes,
+		OverwriteBytes: e.store.GetOverwriteBytes(),
 		IsEvicting:     e.isFreeingSpace(),
 	}
 	if e.store.GetSpaceState() != store.SpaceFull && e.getTime() >= e.classSpace.withdrawal.endTime {
@@ -173,14 +174,14 @@ func (e *Engine) describeSpace() *wire.FollowerSpace {
 }
 
 // canStoreRecord reports whether a remote follower has space for record. A standby stops at its
-// limit, and the witness takes over. The owners apply the witness's limit: it stores whatever it
-// is sent, since the loss window depends on that.
+// limit unless record is an overwrite, and the witness takes over. The owners apply the witness's
+// limit: it stores whatever it is sent, since the loss window depends on that.
 func (g *group) canStoreRecord(record *store.Record) bool {
 	e, dataBytes := g.engine, uint64(len(record.Data))
 	switch {
 	case g.mustKeepLastRangeEmpty() && record.Sequence > g.inbound.requiredThrough:
 		return false
-	case record.Kind != store.KindWrite && g.isKnownToFreeSpace(record):
+	case g.isExemptFromLimits(record):
 		return true
 	case dataBytes == 0:
 		return !record.HasZeroedBlocks() || e.store.IsWithinHardLimit()

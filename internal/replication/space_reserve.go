@@ -15,7 +15,8 @@ import (
 //
 //  1. An owner acknowledges an unconfirmed write only if each follower could store it, with its reserve.
 //  2. A standby stores a record in its reserve once the confirmation is overdue, whatever the cause.
-//  3. A confirmed record does not use the reserve, since rule 1 does not count it.
+//  3. A confirmed record does not use the reserve, since rule 1 does not count it. The
+//     exception is a standby that must stay whole (whole_standby.go).
 //  4. Other data that exceeds a node's share of the reserve waits for reserveReleaseDelay.
 //  5. If the reserve is taken anyway, an overdue acknowledged record uses the margin of a full store.
 //     An admitted record cannot fail either, so it follows after reserveReleaseDelay.
@@ -24,8 +25,9 @@ import (
 // that they have acknowledged become overdue and are stored.
 const reserveReleaseDelay = contactTimeout + 2*flow.StallTimeout
 
-// reserveWithdrawal is a period in which the node reports no reserve, because a fetch needs it.
-type reserveWithdrawal struct{ releaseTime, endTime time.Duration }
+// releasePeriod is a period in which a caller repeatedly needs space that others may still release.
+// While a fetch has one, the node reports no reserve.
+type releasePeriod struct{ releaseTime, endTime time.Duration }
 
 // AwaitSpace implements transfer.Replica. Only a recovery's fetch can enter the reserve.
 func (r transferReplica) AwaitSpace(task *eventloop.Task) {
@@ -36,13 +38,18 @@ func (r transferReplica) AwaitSpace(task *eventloop.Task) {
 	e.awaitSpace(task)
 }
 
-// extendPeriod returns the time until the fetch may use the reserve.
-func (w *reserveWithdrawal) extendPeriod(now time.Duration) time.Duration {
-	if now >= w.endTime {
-		w.releaseTime = now + reserveReleaseDelay
+// extendPeriod returns what remains of the period's first reserveReleaseDelay.
+func (p *releasePeriod) extendPeriod(now time.Duration) time.Duration {
+	if now >= p.endTime {
+		p.releaseTime = now + reserveReleaseDelay
 	}
-	w.endTime = max(now, w.releaseTime) + reserveReleaseDelay
-	return max(w.releaseTime-now, 0)
+	p.endTime = max(now, p.releaseTime) + reserveReleaseDelay
+	return max(p.releaseTime-now, 0)
+}
+
+// isReleased reports whether the period lasts, and its first reserveReleaseDelay has passed.
+func (p *releasePeriod) isReleased(now time.Duration) bool {
+	return p.releaseTime <= now && now < p.endTime
 }
 
 // canEachFollowerStoreLog reports whether the node's unconfirmed log fits in each follower that grants a lease.
@@ -93,6 +100,8 @@ func (s *stream) getMarginEnd(now time.Duration) store.Sequence {
 // would block every later trim. The queue of a slow witness is no reason to use the reserve.
 func (s *stream) getRequiredEnd(now time.Duration) store.Sequence {
 	switch o := s.owner; {
+	case s.mustStoreMissedLog(now):
+		return o.appended
 	case s != o.standby || o.confirmed == o.appended:
 	case now-o.progressTime >= reserveReleaseDelay,
 		now-o.progressTime >= flow.StallTimeout && s.peer.isWithinReserveShare():
@@ -112,5 +121,6 @@ func (s *stream) getOverdueEnd(now time.Duration) store.Sequence {
 // mustSkipConfirmedLog reports whether a start at position would store confirmed records in the reserve.
 func (s *stream) mustSkipConfirmedLog(now time.Duration) bool {
 	confirmedBytes := s.owner.countBytesBetween(s.position, s.owner.getHorizon())
-	return s.getRequiredEnd(now) > 0 && !s.peer.isWithinShare(confirmedBytes, s.peer.space.GetFreeBytes())
+	return s.getRequiredEnd(now) > 0 && !s.mustStoreMissedLog(now) &&
+		!s.peer.isWithinShare(confirmedBytes, s.peer.space.GetFreeBytes())
 }

@@ -172,6 +172,12 @@ func (s *stream) restartStream() {
 	s.enqueueStream()
 }
 
+// retryStream restarts a stream that the follower has stopped.
+func (s *stream) retryStream() {
+	s.isStopped, s.retriedEnd = false, s.end
+	s.restartStream()
+}
+
 // sendCommand sends command ahead of the records that are not sent yet. It is lost if the stream restarts.
 func (s *stream) sendCommand(command *wire.StreamCommand) {
 	if s.isStarted {
@@ -329,7 +335,11 @@ func (e *Engine) applyConfirmation(p *peer, confirmation *wire.Confirmation, now
 	s.isSynchronized, s.backfill = confirmation.IsMirrorSynchronized, confirmation.Backfill
 	s.isMirrorComplete = confirmation.IsMirrorComplete
 	if confirmation.IsStopped && !s.isStopped {
+		wasRetried := s.hasRefusedRecord()
 		s.isStopped, s.stopTime = true, now
+		if !wasRetried && s.mustStoreMissedLog(now) {
+			s.retryStream() // The witness would otherwise get the record, and its relay would open a hole.
+		}
 		s.updateShare()
 		o.updateStreams(now)
 	}

@@ -3,7 +3,6 @@ package replication
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/store"
@@ -147,36 +146,6 @@ func (o *owner) lookUpZeroedBlocks() {
 		}
 		o.scheduleAdmission()
 	})
-}
-
-// decideZeroingSpace sets w.growth.isRefused for the first waiting write. It returns false if w must wait.
-func (o *owner) decideZeroingSpace(w *write, now time.Duration) (isDecided bool) {
-	if w.record.Kind == store.KindZeroRedundant {
-		w.growth.isRefused = false
-		return true
-	}
-	if !o.decideGrowth(w, now) {
-		return false
-	}
-	state := o.findFollowerSpace(w, now)
-	if state == store.SpaceAvailable && !o.engine.hasZeroingSpace(w) {
-		state = store.SpaceFull
-	}
-	if state != store.SpaceAvailable && w.growth.effect == effectUnknown {
-		o.lookUpEffect(w)
-		return false
-	}
-	w.growth.isRefused = w.growth.isRefused || state == store.SpaceFull
-	return state != store.SpaceThrottled
-}
-
-// hasZeroingSpace reports whether the owner's store takes w.
-func (e *Engine) hasZeroingSpace(w *write) bool {
-	requiredBytes := w.getRequiredBytes()
-	if requiredBytes == 0 || w.growth.effect == effectReduction {
-		return true
-	}
-	return e.store.CanFit(requiredBytes) && (w.growth.effect == effectOverwrite || !e.isFull())
 }
 
 // lookUpZeroingEffect is lookUpEffect for a zeroing. After an error w counts as growth.

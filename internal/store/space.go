@@ -209,8 +209,20 @@ func (s *Store) setHardLimit() {
 	s.space.hardLimitBytes.Store(max(s.getMaxClaimedBytes()+marginBytes, filledBytes))
 }
 
-func (s *Store) getMaxClaimedBytes() uint64 {
-	return s.getLimits().usableBytes + min(s.getLimits().capacityBytes/32, maxOvershootBytes)
+func (s *Store) getMaxClaimedBytes() uint64 { return s.getLimits().usableBytes + s.getOvershootBytes() }
+
+func (s *Store) getOvershootBytes() uint64 {
+	return min(s.getLimits().capacityBytes/32, maxOvershootBytes)
+}
+
+// GetOverwriteBytes returns what writes may add to the live bytes, even at SpaceFull, if they
+// later free as much. They get the first half of the overshoot. It omits the unapplied mutations.
+func (s *Store) GetOverwriteBytes() uint64 {
+	if s.isShortOfSegments() && s.space.isExhausted.Load() {
+		return 0
+	}
+	limitBytes := s.getLimits().usableBytes + s.getOvershootBytes()/2
+	return limitBytes - min(limitBytes, s.space.liveBytes.Load())
 }
 
 // GetUsage returns the gauges and counters. LiveBytes omits the mutations that are not yet applied.

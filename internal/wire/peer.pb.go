@@ -1046,9 +1046,11 @@ type FollowerSpace struct {
 	LiveBytes         uint64 `protobuf:"varint,7,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	HasSeveralTenants bool   `protobuf:"varint,8,opt,name=has_several_tenants,json=hasSeveralTenants,proto3" json:"has_several_tenants,omitempty"`
 	// Present while the store is short of space.
-	GrowthShares  []*GrowthShare `protobuf:"bytes,9,rep,name=growth_shares,json=growthShares,proto3" json:"growth_shares,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GrowthShares []*GrowthShare `protobuf:"bytes,9,rep,name=growth_shares,json=growthShares,proto3" json:"growth_shares,omitempty"`
+	// What the store can hold of writes that free as much as they store. It includes free_bytes.
+	OverwriteBytes uint64 `protobuf:"varint,10,opt,name=overwrite_bytes,json=overwriteBytes,proto3" json:"overwrite_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FollowerSpace) Reset() {
@@ -1142,6 +1144,13 @@ func (x *FollowerSpace) GetGrowthShares() []*GrowthShare {
 		return x.GrowthShares
 	}
 	return nil
+}
+
+func (x *FollowerSpace) GetOverwriteBytes() uint64 {
+	if x != nil {
+		return x.OverwriteBytes
+	}
+	return 0
 }
 
 // The part of a store's recent growth that either a tenant or a group has caused.
@@ -2804,7 +2813,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0ffollower_number\x18\x03 \x01(\x04R\x0efollowerNumber\":\n" +
 	"\bForkList\x12.\n" +
-	"\x05forks\x18\x01 \x03(\v2\x18.epochvol.wire.GroupForkR\x05forks\"\x80\x03\n" +
+	"\x05forks\x18\x01 \x03(\v2\x18.epochvol.wire.GroupForkR\x05forks\"\xa9\x03\n" +
 	"\rFollowerSpace\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x01 \x01(\x04R\tfreeBytes\x12'\n" +
@@ -2817,7 +2826,9 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"live_bytes\x18\a \x01(\x04R\tliveBytes\x12.\n" +
 	"\x13has_several_tenants\x18\b \x01(\bR\x11hasSeveralTenants\x12?\n" +
-	"\rgrowth_shares\x18\t \x03(\v2\x1a.epochvol.wire.GrowthShareR\fgrowthShares\"V\n" +
+	"\rgrowth_shares\x18\t \x03(\v2\x1a.epochvol.wire.GrowthShareR\fgrowthShares\x12'\n" +
+	"\x0foverwrite_bytes\x18\n" +
+	" \x01(\x04R\x0eoverwriteBytes\"V\n" +
 	"\vGrowthShare\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x14\n" +

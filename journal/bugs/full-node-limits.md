@@ -3,11 +3,8 @@
 **Found by** a review of the journal. None loses data. Each attempt below removed its symptom, made something worse, and was undone. Each test is expected to fail.
 
 ## Full followers refuse the overwrites of an owner with space
-`TestOverwriteSucceedsWhileBothFollowersAreAtTheirLimit`. The attempt admitted an overwrite into the reserve of a complete standby.
+This is [fixed](provisioned-ranges-get-enospc.md) while the standby has every write. The first attempt changed only the owner, which admitted an overwrite into the reserve of a complete standby.
 With both followers at 94%, the standby refused the records and eight writes of 32 KiB took a witness of 6 MiB to 100%, where its node's own volumes get `ENOSPC`.
-
-A standby that took such overwrites would not end that. It needs both versions until the confirmation, and the loss window needs room on the witness if the standby fails.
-There an overwrite is new data. So the overwrites would use the reserve that keeps other tenants' acknowledged writes within the window.
 
 Once the standby has missed a write of the group, no rule can admit the overwrite. The standby must keep the old block for its only state, and the witness never had it. Either would need a block that it does not have.
 

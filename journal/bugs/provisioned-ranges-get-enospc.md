@@ -1,20 +1,84 @@
-# Allocated and preallocated ranges can get ENOSPC
+# Allocated and preallocated ranges got ENOSPC
 
 **Found by** a comparison with the NBD specification, `doc/proto.md`.
 
-**The rules.** A write to an extent without `NBD_STATE_HOLE` must not fail with `ENOSPC`, unless another metadata context defines a reason. A server that offers write-zeroes must support
-`NO_HOLE`, after which no write to the range may fail for lack of space.
+**The rules.** A write to an extent without `NBD_STATE_HOLE` "MUST NOT fail with `NBD_ENOSPC` unless for reasons specified in the definition of another context".
+After write-zeroes with `NO_HOLE`, the area "MUST be fully provisioned".
 
 **Wrong guess.** The first rule seemed to break only under a snapshot. But a full store of 64 MiB refused the first overwrite both with and without one.
-The log needs new space for every write, and the old version stays until a remote follower has confirmed the new one.
+A database on a full node could not even rewrite its log.
 
-| Option | Why not |
+## Overwrites
+
+The log needs new space for every write, but an overwrite needs it only until a follower has confirmed it and the index has freed the older version.
+The store compresses nothing, so both versions have the same size.
+
+| Rule | Code | Without it |
+|---|---|---|
+| A write that a limit would refuse is looked up. An overwrite may use the space up to 100% and half of the store's overshoot. Growth leaves that overshoot alone | `space_admission.go` | The owner refuses |
+| A follower near its limit looks the record up in its own index, since its pins and ranges can differ. It reports the space as `overwrite_bytes`, which 91abe14 leaves 0 | `received_effects.go` | The standby refuses, and the witness fills |
+| An overwrite that finds no space waits 3 s before the first refusal | `space_admission.go` | The versions that other overwrites retain for a moment cause `ENOSPC` |
+| New blocks go to the witness of a whole standby only if the whole group fits there | `whole_standby.go` | See below |
+| If it does not fit, the standby stores a refused record in its reserve | `whole_standby.go` | One record that two owners admitted for the same space ends all overwrites |
+| It gets that record again at once | `stream.go` | After the usual second, the witness's relay had opened a hole, which the full standby could not fill |
+| One write may cross the limit of such a standby, as on an owner | `whole_standby.go` | New data fails although `status` calls no node full |
+| An overwrite that the standby will take is acknowledged before its confirmation, if it fits in both followers' reserves | `space.go` | 27 writes/s at depth 1, instead of 1,900 |
+
+The first three rules passed the simulation and failed on the simplest real cluster: one volume on equal nodes. Owner and standby filled together, and the last 1 MiB went to the witness.
+The standby could then take no later record. Each overwrite was new data on the witness, which filled after one pass.
+
+| Option for that | Result |
 |---|---|
-| Store blocks of zeros for `NO_HOLE` | The later write fails just the same. QEMU sets the flag unless it may unmap, so its zeroing would fill three copies and the WAN |
-| Report data as a hole that is not zero | The specification makes the content of such an extent undefined, so a backup could skip it |
-| Answer `EIO` | It hides the cause, and QEMU by default pauses a guest only for `ENOSPC` |
-| Offer neither `base:allocation` nor write-zeroes | It conforms, but every sparse copy then costs the volume's size |
-| Define a context that says that every write needs space | It conforms in letter to the first rule. Its answer is a constant that no client reads, and no write succeeds more often |
-| Reserve space | The real fix. It needs durable reservations on every replica, overwrites that wait for garbage collection instead of failing, and a snapshot that reserves its volume's data again |
+| Stay with the standby if at most 3% of growth remains | It fixed that cluster. With three volumes that filled three nodes at once, one still left its standby for a witness that could not hold it |
+| **Stay unless the whole group fits in the witness** | Chosen. All three volumes kept their overwrites |
+| Raise the standby's limit | Not built. It moves the problem to the new limit, and takes the space of the node's own volumes |
+| Let the standby overwrite in place across its hole | Not built. It would have [no state of its own](full-standby-gives-up-its-state.md) for as long as it is full |
 
-**Not fixed.** `TestProvisionedRangesAreWritableOnFullNode` is marked as expected to fail, once for each rule.
+**Cost.** A group that does not fit in its witness gets `ENOSPC` for new blocks as soon as its standby is full. It used to continue until the witness was full too, and then lost every write.
+Above a limit, each write costs a lookup on the owner and one on the standby, and a group does one at a time.
+
+**Measured** with fio's NBD engine on three nodes of 512 MiB in `/dev/shm`, after three volumes had filled two of them. The round trips were 40 to 80 ms, and each run took 8 s.
+All processes shared four cores with other tests, so the figures are lower bounds from one run. No overwrite failed.
+
+| Random overwrites | For each volume |
+|---|---|
+| 4 KiB at depth 1 | 2,490 to 2,570 writes/s |
+| 4 KiB at depth 32 | 3,970 to 4,230 writes/s |
+| 1 MiB at depth 8 | 22 to 102 MiB/s |
+
+**Tests.** `TestAllocatedRangesAreWritableOnFullNodes` uses real processes. `test/simulation/full_overwrites_test.go` has the scenarios.
+
+## What no design removes
+
+1. **A snapshot holds the block.** A volume of size S with a snapshot needs 2S once it is overwritten. To promise that, a node must reserve the volume's data again for each snapshot, and refuse
+   the snapshot otherwise. Snapshots would no longer be thin. The only other source of space is to delete the snapshot, which loses data.
+2. **No follower holds the block.** An acknowledged write must reach another region. A standby that is away cannot store it. One that has missed writes must keep the older version for its only state.
+   The witness never had that version. So the write adds a block somewhere, and only a third whole copy that is reserved in advance would guarantee room. That is `--remote-copies 2`.
+   A standby misses writes in an outage, or when a group that fitted in its witness left it. Other data can then still fill that witness.
+3. **The node has less space than its data and the write.** Overwriting in place would destroy the older version before the newer one is durable and confirmed.
+
+| Reply in those cases | Why not |
+|---|---|
+| Report the data as a hole that is not zero | The specification makes the content of such an extent undefined, so a backup could skip it |
+| `EIO` | It hides the cause, and QEMU by default pauses a guest only for `ENOSPC` |
+| None until space is free | It would also hold the group's trims, which are the way out |
+| Offer no `base:allocation` | Every sparse copy would cost the volume's size |
+
+The reply stays `ENOSPC`, and the context `x-epochvol:copy-on-write` defines the three reasons, as the specification demands. That conforms in letter: no known client reads it.
+Its answer is constant, because a snapshot or an outage can begin right after any reply.
+
+## NO_HOLE
+
+**Not fixed.** `TestPreallocatedRangeIsWritableOnFullNodes` is marked as expected to fail. Storing blocks of zeros would now conform, but QEMU sets the flag unless it may unmap,
+so its zeroing would fill three copies and the WAN.
+
+The design that would conform is a zeroed run with a flag, which counts toward the limits of the classes but takes no segment. A write to it is then an overwrite. It is not built, and needs all of these:
+
+| Part | Reason |
+|---|---|
+| A record kind, a flag in the index's runs and in scanned versions, and a count in each summary | Every replica must keep the reservation through merges, restarts and backfills |
+| Its size in the tail, in the owner's pending bytes and in the estimates of copies | Those now count data. One request of 32 bytes can reserve 4 GiB, so a burst would overcommit a follower before its next report |
+| An exact count when the run replaces data or another reservation | The index finds that only at a merge. Until then, `blkdiscard -z` would double a volume's size and cause evictions |
+| A block status of zero without hole, also through proxies | The range must stay allocated |
+
+It would also make `blkdiscard -z` fail on a volume that is larger than its node's free space.

@@ -57,5 +57,5 @@ On a full node, under a snapshot, it got `ENOSPC`. Each edge is now stored, zero
 ## A follower above its hard limit
 A review of the fix found that such a follower refused every trim, also one that would free its space. The trim then got no reply.
 Whether a trim frees space depends on the follower's own ranges and pins. It now looks up each trim that its limits would refuse, while that batch waits,
-and takes one that does not grow it (`replication/zeroing_follower.go`). The cost is that lookup, on full followers only.
+and takes one that does not grow it (`replication/received_effects.go`). The cost is that lookup, on full followers only.
 `TestFollowerAboveItsHardLimitTakesOnlyTrimsThatFreeSpace` fails without the fix, and also checks that a witness without the data refuses the trim.

@@ -3176,9 +3176,51 @@
   rule: The fastest growth is refused before any other write
   test: TestFastestGrowthIsRefusedFirst
   edits:
-    - file: internal/replication/growth_admission.go
-      old: "isRefused = state == store.SpaceFull"
-      new: "isRefused = false"
+    - file: internal/replication/space_admission.go
+      old: "o.findGrowthSpace(w, now), "
+      new: ""
+- name: full-owner-refuses-overwrite
+  rule: An overwrite may use the space beyond the owners' limit
+  test: TestOverwritesSucceedOnFullNodes
+  edits:
+    - file: internal/replication/space_admission.go
+      old: "state = o.findLocalOverwriteSpace(dataBytes)"
+      new: "_ = dataBytes"
+- name: full-standby-refuses-overwrite
+  rule: A standby at its limit stores an overwrite
+  test: TestOverwritesSucceedOnFullNodes
+  edits:
+    - file: internal/replication/received_effects.go
+      old: " || g.engine.canStoreOverwrite(uint64(len(record.Data)))"
+      new: ""
+- name: full-standby-stores-growth-as-overwrite
+  rule: A standby at its limit stores no block whose older version a snapshot holds
+  test: TestOverwritesUnderASnapshotObeyTheLimits
+  edits:
+    - file: internal/replication/received_effects.go
+      old: "pins, ranges := g.listPins(), g.getRanges()"
+      new: "pins, ranges := []store.Sequence{}, g.getRanges()"
+- name: growth-leaves-standby-behind
+  rule: A group that does not fit in its witness stays with its standby
+  test: TestGrowthDoesNotLeaveTheStandbyBehind
+  edits:
+    - file: internal/replication/space.go
+      old: "o.mustAwaitStandby(w, now)"
+      new: "false"
+- name: missed-record-ends-overwrites
+  rule: A standby that must stay whole stores a missed record in its reserve
+  test: TestStandbyAtItsLimitStoresTheRecordThatItHasMissed
+  edits:
+    - file: internal/replication/whole_standby.go
+      old: "!s.hasRefusedRecord()"
+      new: "true"
+- name: overwrite-refused-at-once
+  rule: An overwrite waits for space that is about to be freed
+  test: TestOverwriteWaitsThroughABriefShortage
+  edits:
+    - file: internal/replication/space_admission.go
+      old: "shortage.extendPeriod(now) > 0"
+      new: "false"
 - name: follower-growth-ignored
   rule: The order of refusal also applies to a follower's space
   test: TestFastestGrowthIsRefusedFirst

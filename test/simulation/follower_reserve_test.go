@@ -14,7 +14,7 @@ import (
 func (c *scenario) fillStandbyAndStopItsStream(percent uint64) {
 	c.fillNodeUntil(c.standby, percent)
 	c.connectToOwner()
-	c.writeBlocks(0)
+	c.writeBlocks(2) // The standby would store an overwrite.
 	c.task.SleepFor(500 * time.Millisecond)
 	if c.hasWholeLog(c.standby) {
 		c.reportFailure("the scenario needs a standby that has refused a write")

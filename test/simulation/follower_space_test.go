@@ -15,7 +15,7 @@ func TestOverwritesThatFillAFollowerAreRefusedFirst(t *testing.T) {
 	for name, prepareFollowers := range map[string]func(*scenario, *groupModel){
 		"witness": func(c *scenario, filler *groupModel) {
 			c.applyToVolumes(filler, nbd.CommandWrite, filler.record.Volumes)
-			c.fillNodeExactly(c.standby, 97)
+			c.exceedHardLimit(c.standby) // At its limit, it would store the overwrites.
 			c.fillNodeExactly(c.witness, 70)
 		},
 		"new data on a witness": func(c *scenario, _ *groupModel) {

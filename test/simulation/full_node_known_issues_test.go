@@ -11,17 +11,6 @@ import (
 	"github.com/epochvol/epochvol/test/knownissue"
 )
 
-func TestOverwriteSucceedsWhileBothFollowersAreAtTheirLimit(t *testing.T) {
-	runScenario(t, 1, time.Minute, func(c *scenario) {
-		c.faults.allowsFullDisk = true
-		c.fillNodeExactly(c.standby, 97)
-		c.fillNodeExactly(c.witness, 97)
-		c.task.SleepFor(lossWindow)
-		knownissue.ExpectFailure(t, "Full followers refuse the overwrites of an owner with space",
-			c.awaitOperation(c.task, c.submitWrite(c.connection, 0)))
-	})
-}
-
 func TestFullStandbyKeepsAStateDuringItsCatchUp(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		c.unpinStandby()
