@@ -55,6 +55,27 @@ func (d *Device) FlushWrites() error {
 	return nil
 }
 
+// HasData reports whether a range has an allocated block.
+func (d *Device) HasData(offset, length int64) (bool, error) {
+	err := d.checkRange(CommandBlockStatus, offset, length)
+	for end := offset + length; err == nil && offset < end; {
+		request := Request{Command: CommandBlockStatus, Offset: uint64(offset), Length: uint32(min(end-offset, maxStatusBytes))}
+		if err = d.executeRequest(&request); err != nil {
+			break
+		}
+		for _, extent := range request.Extents {
+			if !extent.IsZero && offset < end {
+				return true, nil
+			}
+			offset += int64(extent.LengthBytes)
+		}
+	}
+	if err != nil {
+		return false, fmt.Errorf("block status of volume %q: offset=%d: %w", d.name, offset, err)
+	}
+	return false, nil
+}
+
 // executeRange performs command in consecutive requests, and returns the bytes that have completed.
 func (d *Device) executeRange(command Command, offset, length int64, data []byte) (completedBytes int64, err error) {
 	maxRequestBytes := int64(maxZeroingBytes)

@@ -5,7 +5,7 @@ Databases in Kubernetes need claims. These choices were reasoned, not measured.
 | Choice | Rejected option, and why |
 |---|---|
 | The node attaches, in NodePublishVolume | ControllerPublishVolume: an attachment belongs to its process. Staging: a replacement pod would inherit a failed mount |
-| Format only what was read as zeros, with a marker during `mkfs` | Trusting `blkid`: a read error looks like a blank device |
+| Format only what has zeros at both ends and no allocated block between them, with a marker during `mkfs` | Trusting `blkid`: a read error looks like a blank device. Reading only the ends: ext4 leaves its last MiB zero, so a filesystem with a zeroed first MiB was formatted again |
 | A claim with a source is a clone, and only a claim that joins an existing group is copied | Copying every claim: its time grows with the data. Refusing the second claim of a group: a database with separate data and log claims could not be restored. A clone cannot join a group, because its base is sequence 1 |
 | The volume's record keeps the source's handle as `origin` | Comparing only the settings: a repeated call with another source would succeed with the wrong content |
 | A clone ignores its source's settings, and a class of another tenant is refused | Inheriting them: a class without `localCopies` would give fewer copies than it promises. The controller has an administrator's certificate, so the cluster would not stop a claim's author from crossing tenants |

@@ -13,11 +13,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A device is formatted only if its first and last probeBytes were read and are zero, or if it has
-// the marker. The marker is the first block of the last probeBytes. It is synced before the format
-// starts and erased before the first use, and a failover keeps a prefix of the writes. So a device
-// with the marker has an interrupted format and no user data. The marker names the volume's ID, so
-// that a stored image of another volume cannot be mistaken for it.
+// A device is formatted only if its first and last probeBytes were read and are zero and no
+// block between them is allocated, or if it has the marker. The marker is the first block of the
+// last probeBytes. It is synced before the format starts and erased before the first use, and a
+// failover keeps a prefix of the writes. So a device with the marker has an interrupted format and
+// no user data. The marker names the volume's ID, so that a stored image of another volume cannot
+// be mistaken for it.
 const (
 	blockBytes = 4096
 	probeBytes = 1 << 20
@@ -55,6 +56,8 @@ type Formatter struct {
 	DevicePath string
 	SizeBytes  int64
 	VolumeID   string
+	// HasData reports whether a range of the device has an allocated block.
+	HasData func(offset, length int64) (bool, error)
 }
 
 func (f Formatter) getMarkerOffset() int64 {
@@ -114,6 +117,12 @@ func (f Formatter) FormatIfBlank(writeFormat func() error) error {
 	isBlank, hasMarker, err := f.probeDevice()
 	if err != nil || !isBlank && !hasMarker {
 		return err
+	}
+	if !hasMarker {
+		// A filesystem whose first blocks were zeroed can still be repaired.
+		if hasData, err := f.HasData(probeBytes, f.getMarkerOffset()-probeBytes); err != nil || hasData {
+			return err
+		}
 	}
 	if err := f.writeSynced(f.createMarker(), f.getMarkerOffset()); err != nil {
 		return err

@@ -122,6 +122,7 @@ func (f Formatter) writeLUKS(key []byte) error {
 
 func (f Formatter) openMapping(key []byte, isReadOnly bool) (Formatter, error) {
 	plaintext := Formatter{DevicePath: GetMappingPath(f.DevicePath), VolumeID: f.VolumeID}
+	plaintext.HasData = func(offset, length int64) (bool, error) { return f.HasData(LUKSHeaderBytes+offset, length) }
 	// Without the kernel's keyring, a resize needs no key.
 	command := []string{"cryptsetup", "open", "--key-file", "-", "--disable-keyring", "--allow-discards"}
 	if isReadOnly {

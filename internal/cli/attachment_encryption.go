@@ -61,6 +61,9 @@ func (a *application) addEncryptedDevice(
 		return attach.Status{}, err
 	}
 	volume := blockformat.Formatter{DevicePath: status.Device, SizeBytes: int64(status.SizeBytes), VolumeID: status.VolumeID}
+	volume.HasData = func(offset, length int64) (bool, error) {
+		return attach.HasData(ctx, directory, status.Name, offset, length)
+	}
 	plaintext, err := volume.OpenLUKS(key, status.IsReadOnly)
 	if err != nil {
 		_, removalErr := removeAttachment(context.WithoutCancel(ctx), directory, attach.RemoveRequest{Name: request.Name})

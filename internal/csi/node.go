@@ -130,6 +130,9 @@ func (n *Node) mountVolume(ctx context.Context, handle Handle, request *spec.Nod
 			"volume %s admits one pod, and is mounted at %s", handle.Name, others[0].path)
 	}
 	volume := blockformat.Formatter{DevicePath: attachment.Device, SizeBytes: int64(attachment.SizeBytes), VolumeID: handle.ID}
+	volume.HasData = func(offset, length int64) (bool, error) {
+		return attach.HasData(ctx, n.attachmentDirectory, handle.Name, offset, length)
+	}
 	plaintext, err := openPlaintext(volume, key, others)
 	if err != nil {
 		return err

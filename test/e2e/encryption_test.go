@@ -45,6 +45,9 @@ func TestEncryptedDeviceStoresNoPlaintext(t *testing.T) {
 	h.RunScript(fmt.Sprintf("echo %s | dd of=%s conv=fsync; epochvol attachment remove plain", controlText, h.addDevice("plain")))
 	h.expectError("echo short | epochvol attachment add db --device --key-file -", "expected 32 to")
 	h.expectError("epochvol attachment add plain --device --key-file /run/key", "only a blank volume is encrypted")
+	h.RunScript(fmt.Sprintf(`device=%s; dd if=/dev/zero of=$device bs=1M count=1
+		echo %s | dd of=$device bs=1M seek=9 conv=fsync; epochvol attachment remove plain`, h.addDevice("plain"), controlText))
+	h.expectError("epochvol attachment add plain --device --key-file /run/key", "only a blank volume is encrypted")
 	h.expectOutput("epochvol attachment list --json", "[]")
 
 	t.Log("An interrupted format is repeated, and leaves a blank plaintext.")

@@ -4134,6 +4134,14 @@
     - file: internal/blockformat/formatter.go
       old: "if err != nil || !isBlank && !hasMarker {"
       new: "if err != nil || false && !isBlank && !hasMarker {"
+- name: format-ignores-allocation
+  rule: A device with an allocated block between its ends is not formatted
+  package: ./internal/csi
+  test: TestOnlyBlankDeviceIsFormatted
+  edits:
+    - file: internal/blockformat/formatter.go
+      old: "err != nil || hasData {"
+      new: "err != nil || false && hasData {"
 - name: partial-volume-admits-clients
   rule: Only the copying client can use a volume whose restore is incomplete
   package: ./test/e2e
