@@ -47,6 +47,9 @@ type AttachOptions struct {
 	IsRestore bool
 	// Host replaces the kernel's host name.
 	Host string
+	// IsHostUnique means that Host names one machine at a time, as a Kubernetes node's name does. The
+	// attachment then fences those that a service of another machine has made under that name.
+	IsHostUnique bool
 	// Region is the one in which this host runs, or empty. Commands warn before they move the volume out of it.
 	Region string
 	// ServiceName, unless it is empty, identifies the service of this host that will resume the
@@ -174,6 +177,12 @@ func createAttachRequest(volume *epochvolv1.Volume, options AttachOptions) (*epo
 		replaced = volume.GetAttachments()
 	}
 	request.RemovedIds = listAttachmentIDs(replaced)
+	for _, listed := range volume.GetAttachments() {
+		isFormerMachine := listed.Host == own.Host && listed.ServiceId != 0 && listed.MachineId != own.MachineId
+		if options.IsHostUnique && isFormerMachine && !slices.Contains(request.RemovedIds, listed.Id) {
+			request.RemovedIds = append(request.RemovedIds, listed.Id)
+		}
+	}
 	return request, nil
 }
 

@@ -2,9 +2,12 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -55,25 +58,43 @@ func (d *Device) FlushWrites() error {
 	return nil
 }
 
+// maxStatusRequestCount bounds the concurrent requests of HasData.
+const maxStatusRequestCount = 32
+
 // HasData reports whether a range has an allocated block.
 func (d *Device) HasData(offset, length int64) (bool, error) {
-	err := d.checkRange(CommandBlockStatus, offset, length)
-	for end := offset + length; err == nil && offset < end; {
-		request := Request{Command: CommandBlockStatus, Offset: uint64(offset), Length: uint32(min(end-offset, maxStatusBytes))}
-		if err = d.executeRequest(&request); err != nil {
-			break
+	if err := d.checkRange(CommandBlockStatus, offset, length); err != nil {
+		return false, fmt.Errorf("block status of volume %q: offset=%d length=%d: %w", d.name, offset, length, err)
+	}
+	requests, ctx := errgroup.WithContext(context.Background())
+	requests.SetLimit(maxStatusRequestCount)
+	for start, end := offset, offset+length; start < end && ctx.Err() == nil; start += maxStatusBytes {
+		requests.Go(func() error { return d.requireHole(start, min(end, start+maxStatusBytes)) })
+	}
+	err := requests.Wait()
+	if errors.Is(err, errAllocated) {
+		return true, nil
+	}
+	return false, err
+}
+
+var errAllocated = errors.New("the range has an allocated block")
+
+// requireHole returns errAllocated unless the bytes from start to end, at most maxStatusBytes, are a hole.
+func (d *Device) requireHole(start, end int64) error {
+	for start < end {
+		request := Request{Command: CommandBlockStatus, Offset: uint64(start), Length: uint32(end - start)}
+		if err := d.executeRequest(&request); err != nil {
+			return fmt.Errorf("block status of volume %q: offset=%d: %w", d.name, start, err)
 		}
 		for _, extent := range request.Extents {
-			if !extent.IsZero && offset < end {
-				return true, nil
+			if !extent.IsZero && start < end {
+				return errAllocated
 			}
-			offset += int64(extent.LengthBytes)
+			start += int64(extent.LengthBytes)
 		}
 	}
-	if err != nil {
-		return false, fmt.Errorf("block status of volume %q: offset=%d: %w", d.name, offset, err)
-	}
-	return false, nil
+	return nil
 }
 
 // executeRange performs command in consecutive requests, and returns the bytes that have completed.

@@ -39,7 +39,7 @@ Only the first was built. The others were rejected from the code, without a meas
 
 ## Spreading
 
-The balancer moves owners and standbys only for space, so a hundred small clones would stay on three nodes. Each clone therefore passes once through `SpreadStep`: the mirror, the owner, the former owner, the standby and the witness. A role leaves if its node has 4 more than its share. The owner only exchanges roles with the mirror, because a drain would drop and rebuild that copy in a region of two nodes. No node fills a clone before the last step.
+The balancer moves owners and standbys only for space, so a hundred small clones would stay on three nodes. Each clone therefore passes once through `SpreadStep`: the mirror, the owner, the former owner and the standby. A step for the full witness was removed: the owner fills its replacement, so 40 synchronous clones of 4 MiB sent 72 MiB across the WAN. A role leaves if its node has 4 more than its share. The owner only exchanges roles with the mirror, because a drain would drop and rebuild that copy in a region of two nodes. No node fills a clone before the last step.
 
 In four runs of the simulation with 100 clones and 4 nodes in each region, each node ended with 20 to 29 owners, standbys and mirrors.
 

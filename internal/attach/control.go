@@ -30,10 +30,11 @@ const (
 // AddRequest has a Target and the fields of client.AttachOptions.
 type AddRequest struct {
 	Target
-	IsShared   bool   `json:"is_shared"`
-	IsTakeover bool   `json:"is_takeover"`
-	Host       string `json:"host"`
-	VolumeID   string `json:"volume_id"`
+	IsShared     bool   `json:"is_shared"`
+	IsTakeover   bool   `json:"is_takeover"`
+	Host         string `json:"host"`
+	VolumeID     string `json:"volume_id"`
+	IsHostUnique bool   `json:"is_host_unique"`
 }
 
 // RemoveRequest names an attachment. IsForced removes it even if it is in use.

@@ -170,7 +170,7 @@ func (h *Host) addAttachment(ctx context.Context, request AddRequest) (Status, e
 	}
 	options := client.AttachOptions{
 		IsShared: request.IsShared, IsTakeover: request.IsTakeover, Host: request.Host, VolumeID: request.VolumeID,
-		ServiceName: h.serviceName,
+		ServiceName: h.serviceName, IsHostUnique: request.IsHostUnique,
 	}
 	proxy, err := h.opener.OpenProxy(ctx, request.Target, options)
 	if err != nil {

@@ -85,8 +85,6 @@ func (p *placementBatch) advanceSpreadStep(edit *recordEdit) bool {
 		decision, name = p.DecideOwnerSpread(record)
 	case wire.SpreadStep_SPREAD_STEP_STANDBY:
 		decision, name = p.DecideFollowerSpread(record, record.FindCountedFollower(wire.Role_ROLE_STANDBY))
-	case wire.SpreadStep_SPREAD_STEP_WITNESS:
-		decision, name = p.DecideFollowerSpread(record, record.FindFullWitness())
 	default:
 		decision, name = p.DecideFollowerSpread(record, record.FindCountedFollower(wire.Role_ROLE_MIRROR))
 	}

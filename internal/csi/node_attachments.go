@@ -59,13 +59,15 @@ func checkServing(attachment attach.Status, handle Handle) error {
 	return nil
 }
 
-// attachVolume waits while another host holds the volume. It never takes a volume over.
+// attachVolume waits while another host holds the volume. It fences only a former machine with this
+// node's name.
 func (n *Node) attachVolume(ctx context.Context, handle Handle) (attachment attach.Status, err error) {
 	err = retryOperation(ctx, func() (err error) {
 		attachment, err = n.getAttachment(ctx, handle.Name)
 		if err == nil && (attachment.Name == "" || attachment.State == stateFailed) {
 			attachment, err = attach.AddAttachment(ctx, n.attachmentDirectory, attach.AddRequest{
 				Target: attach.Target{Name: handle.Name, IsDevice: true}, Host: GetHostName(n.name), VolumeID: handle.ID,
+				IsHostUnique: true,
 			})
 		}
 		if err != nil {

@@ -32,6 +32,24 @@ func searchFiles(t *testing.T, directory string, texts ...string) (isFound map[s
 	return isFound, totalBytes
 }
 
+func TestDeviceFindsOneAllocatedBlock(t *testing.T) {
+	const sizeBytes, dataOffset = 1 << 40, 700 << 30
+	c := startCluster(t, "--nodes-per-region", "1")
+	c.createVolume("db", "1TiB", "east")
+	device, err := c.openClient().OpenDevice(t.Context(), "db")
+	requireSuccess(t, err)
+	defer device.Close()
+	_, err = device.WriteAt([]byte{1}, dataOffset)
+	requireSuccess(t, err)
+	for bounds, expected := range map[[2]int64]bool{
+		{0, sizeBytes}: true, {0, dataOffset}: false, {dataOffset + blockBytes, sizeBytes}: false,
+	} {
+		if actual, err := device.HasData(bounds[0], bounds[1]-bounds[0]); err != nil || actual != expected {
+			t.Errorf("HasData of %v returned %t and %v, expected %t", bounds, actual, err, expected)
+		}
+	}
+}
+
 func TestEncryptedDeviceStoresNoPlaintext(t *testing.T) {
 	const secretText, controlText, key = "confidential-row", "unencrypted-row", "6f1d3c0a9b8e47d2a5c4e3f20718b9d6"
 	c := startCluster(t, "--nodes-per-region", "1", "--capacity", "256MiB")

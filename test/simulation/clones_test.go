@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -400,6 +401,21 @@ func TestFillEndsAlthoughItsSourceIsOverwritten(t *testing.T) {
 			c.owner.instance.checkBaseReleased(clone))
 		for _, volume := range clone.record.Volumes {
 			c.deleteVolume(volume.Name)
+		}
+	})
+}
+
+func TestFullWitnessesOfClonesStay(t *testing.T) {
+	runScenarioInMode(t, "sync", 2, time.Minute, func(c *scenario) {
+		c.updateVolume(&epochvolv1.UpdateVolumeRequest{RemoteCopies: 2})
+		c.waitUntilRepaired()
+		witness := c.group.record.FindFullWitness().Member.Node
+		c.startClone(c.newCloneRequest(strings.Split("abcdefghijkl", "")...))
+		c.waitUntilRepaired()
+		for _, g := range c.groups {
+			if g.record.FindFullWitness().GetMember().GetNode() != witness {
+				c.reportFailure("the copy has left %s: %s", witness, describeRecord(g.record))
+			}
 		}
 	})
 }
