@@ -115,3 +115,22 @@ No process grew continuously. The table gives resident memory in MiB, as the ran
 | Generators | 221 to 228 | 229 to 239 | 228 to 240 | 229 to 238 | 330 | | |
 
 The nodes kept 50 to 210 MiB more after the first burst, and the second changed their median little. The bursts took nodes to 1,692 MiB. The peak was west-4's, at the end of its minute of high steal. It is close to the 1.75 GiB that a node may use, which also has to cover its socket buffers. Those were not measured.
+
+## Verdicts on machines with heavy steal
+In the [quarter fleets](fleet-burst.md), nodes with 20 to 60% steal were declared slow while their whole region was overloaded. An emptied node looked healthy after 15 s, and so no longer counted for the limit of one slow node, although its groups stayed away for 10 minutes. The next node then lost its groups too.
+
+| Verdicts | Commit, ms | Local round trip, ms | Run share |
+|---|---|---|---|
+| Nine with steal | Up to 68 | 2 to 50 | 0.59 to 0.88 |
+| Three with a slow disk | 99 to 1,313 | 3 to 4 | 0.99 |
+
+The run share separates them. A node is now allowed 3 ms for each percent of run share that it has less than its peers, if those are busy or another node is on probation. The factor is about the smallest that excuses these samples. The peers' samples were not recorded, so the test assumes them.
+
+| Option | Verdict |
+|---|---|
+| Count nodes on probation for the limit of slow nodes | Not built: a second node with a failing disk would keep its groups for 10 minutes |
+| A higher bound than 15 ms for the common delay | Not built: in several samples only the commit or only the round trip was long |
+| An allowance by the node's own run share | Not built: on a host that is busy as a whole, it would hide 50 ms of network delay |
+| The allowance beside idle peers too | Not built: there the move helps, and probation already prevents a quick return |
+
+A node whose peers have as much steal as it has gets no allowance. A verdict is then still possible, and so is a second one during the first node's probation.
