@@ -63,7 +63,7 @@ A fill frees none of the source's replaced blocks before its end, because a pin 
 
 ## Measurements
 
-[The manual](../docs/clones.md#speed) has the times. Up to one second passes in the polls and commits of the snapshot, the record and its completion, whatever the size. The fills of 2.5 GiB ran at about 570 MB/s on each of two nodes.
+[The manual](../docs/clones.md#speed) has the times. They pass in the listing of the source, and in the polls and commits of the snapshot, the record and its completion, whatever the size. Before the command listed its source, it took 0.65 to 1.02 s; those runs were on another occasion. The fills of 2.5 GiB ran at about 570 MB/s on each of two nodes.
 
 A fill slows the clone's client. fio ran 500 random 4 KiB reads and 500 writes a second for 3 s on a clone of 1 GiB, during its fill and after it, three times each. The whole cluster shared three cores and one disk, so both fills used that disk.
 
@@ -72,4 +72,4 @@ A fill slows the clone's client. fio ran 500 random 4 KiB reads and 500 writes a
 | Read | 0.7 to 0.8 ms, 2.5 to 4.0 ms | 0.4 to 0.5 ms, 1.5 to 2.5 ms |
 | Write | 3.2 to 5.1 ms, 7.2 to 16 ms | 0.9 to 1.1 ms, 3.2 to 4.6 ms |
 
-Not measured: a source of more than 2.5 GiB.
+Not measured, for lack of disk space: a source of more than 6 GiB, and a fill of more than 2.5 GiB.
