@@ -52,10 +52,16 @@ All processes shared four cores with other tests, so the figures are lower bound
 
 1. **A snapshot holds the block.** A volume of size S with a snapshot needs 2S once it is overwritten. To promise that, a node must reserve the volume's data again for each snapshot, and refuse
    the snapshot otherwise. Snapshots would no longer be thin. The only other source of space is to delete the snapshot, which loses data.
-2. **No follower holds the block.** An acknowledged write must reach another region. A standby that is away cannot store it. One that has missed writes must keep the older version for its only state.
-   The witness never had that version. So the write adds a block somewhere, and only a third whole copy that is reserved in advance would guarantee room. That is `--remote-copies 2`.
-   A standby misses writes in an outage, or when a group that fitted in its witness left it. Other data can then still fill that witness.
+2. **No follower holds the block.** An acknowledged write must reach another region. A standby that is away cannot store it, and one that lacks space for the new blocks that it has missed cannot become whole again.
+   The witness never had the older version. So the write adds a block somewhere, and only a third whole copy, reserved in advance and never evicted, would guarantee room.
 3. **The node has less space than its data and the write.** Overwriting in place would destroy the older version before the newer one is durable and confirmed.
+
+Two ways into the second case could be removed:
+
+- A group that fits in its witness leaves a full standby, and other data then fills that witness. Refusing all such growth would end that, but would also refuse new data while a witness has ample room.
+- A full standby misses only overwrites, as during a restart. It could catch up in place, but it [unpins](full-standby-gives-up-its-state.md) only if the result fits below its limit. **This is an open bug**, and
+  `TestFullStandbyCatchesUpOnMissedOverwrites` is expected to fail. A fix must let the backfill and the live log of an unpinned standby use the space for overwrites. It also needs the owner's exact size under load,
+  since a standby that unpins and then stalls has no state of its own.
 
 | Reply in those cases | Why not |
 |---|---|

@@ -50,3 +50,22 @@ func TestTrimFreesTheFormerStandbyOfAnUnfinishedMove(t *testing.T) {
 		knownissue.ExpectFailure(t, "A trim does not free the former standby of an unfinished move", err)
 	})
 }
+
+// The result of the catch-up takes no more space than the standby's present state.
+func TestFullStandbyCatchesUpOnMissedOverwrites(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.faults.allowsFullDisk = true
+		c.fillNodeExactly(c.standby, 97)
+		c.blockSessions(c.isStandbyOwnerSession)
+		c.task.SleepFor(lossWindow)
+		c.writeBlocks(0, 1)
+		c.task.SleepFor(2 * lossWindow)
+		c.blockSessions(nil)
+		c.task.SleepFor(time.Minute)
+		var err error
+		if !c.hasWholeLog(c.standby) {
+			err = fmt.Errorf("the standby has ranges=%v", c.standby.instance.getReplica(c.group).Ranges)
+		}
+		knownissue.ExpectFailure(t, "A full standby does not catch up on missed overwrites", err)
+	})
+}
