@@ -545,7 +545,7 @@ A standby at its limit now [stores overwrites](bugs/provisioned-ranges-get-enosp
 
 | Test | Change |
 |---|---|
-| `fillStandbyAndStopItsStream` | Stops the stream with a new block instead of an overwrite |
+| `fillStandbyAndStopItsStream`, `TestTrimRestartsTheStreamOfAFullStandby` | Stops the stream with a new block instead of an overwrite |
 | `TestOverwritesThatFillAFollowerAreRefusedFirst/witness` | Fills the standby to 107% instead of 97%, so that the overwrites still go to the witness |
 | `TestOverwriteSucceedsWhileBothFollowersAreAtTheirLimit` | An expected failure, replaced by the assertions of `TestOverwritesSucceedOnFullNodes` |
 | `TestProvisionedRangesAreWritableOnFullNode` | Divided into one test for each rule. The allocated range is no longer under a snapshot, where `ENOSPC` is an inherent limit. It is overwritten four times, and must succeed |

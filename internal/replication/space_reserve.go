@@ -99,11 +99,9 @@ func (s *stream) getMarginEnd(now time.Duration) store.Sequence {
 // Unacknowledged records are required only if nothing is confirmed any more: they cannot fail, and
 // would block every later trim. The queue of a slow witness is no reason to use the reserve.
 func (s *stream) getRequiredEnd(now time.Duration) store.Sequence {
-	switch o := s.owner; {
-	case s.mustStoreMissedLog(now):
-		return o.appended
-	case s != o.standby || o.confirmed == o.appended:
-	case now-o.progressTime >= reserveReleaseDelay,
+	switch o, hasMissedLog := s.owner, s.mustStoreMissedLog(now); {
+	case s != o.standby || o.confirmed == o.appended && !hasMissedLog:
+	case hasMissedLog, now-o.progressTime >= reserveReleaseDelay,
 		now-o.progressTime >= flow.StallTimeout && s.peer.isWithinReserveShare():
 		return o.appended
 	}

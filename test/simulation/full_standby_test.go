@@ -287,9 +287,9 @@ func TestForcedPromotionDoesNotServeAnUnpinnedRange(t *testing.T) {
 func TestTrimRestartsTheStreamOfAFullStandby(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		volumes := c.useLargeGroup(30)
-		c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
+		c.applyToVolumes(c.group, nbd.CommandWrite, volumes[1:])
 		c.fillNodeUntil(c.standby, 97)
-		c.applyToVolumes(c.group, nbd.CommandWrite, volumes[:1])
+		c.applyToVolumes(c.group, nbd.CommandWrite, volumes[:1]) // The standby would store an overwrite.
 		c.task.SleepFor(2 * lossWindow)
 		c.applyToVolumes(c.group, nbd.CommandTrim, volumes[1:])
 		c.waitUntilTrue("the standby is complete", func() bool { return c.hasWholeLog(c.standby) })
