@@ -97,3 +97,12 @@ The relay and a recovery's fetch share `scanHole` and the hole's cursor with the
 | `saveScanProgress` | A witness can offer a prefix of a hole. Chunks with fixed sequences would express that, but change the stored `Hole` |
 
 Merging them would rewrite the path of every failover, and was not attempted.
+
+## Against 91abe14
+
+The runs of [the manual](../docs/repair.md#speed) alternated with runs of 91abe14, with one volume of 1 GiB and default settings.
+
+| MB/s | 91abe14 | With pipelined backfills |
+|---|---|---|
+| A mirror | 153 to 179 | 280 to 377 |
+| A standby across 80 ms | 101 to 116 | 361 to 393 |

@@ -9,9 +9,9 @@
 **Fix.** The proxy asks the kernel about a waiting writer twice a second. After a close it cancels the prepayment and reads the rest of the input, so a complete write before a `DISC` is kept.
 A closed client's read is still paid for, as it is without a prepayment. Reading the rest [causes another delay](closed-clients-skip-prepayment.md), which is open.
 
-**Test.** `TestPrepaymentsOfClosedClientsAreCanceled` times out without the fix. In the tester's script the read now takes 0.2 s and the write 1.0 s.
+**Test.** `TestPrepaymentsOfClosedClientsAreCanceled` times out without the fix. In the reproduction on real processes, the read now takes 0.2 s and the write 1.0 s.
 
-**Saved prepayments.** The tester also noted that a prepayment never expired, so a client could keep eight for a burst or a lower limit. Each now lasts 10 s from its admission
+**Saved prepayments.** A prepayment also never expired, so a client could keep eight for a burst or a lower limit. Each now lasts 10 s from its admission
 (`TestPrepaymentExpiresAfterItsAdmission`). A request that arrives later is charged again, [which is an open bug](prepayment-charged-twice.md).
 
 **Open.** A remote client's FIN is behind its unread payload. Only output would reveal the close, and the first byte of the write's reply would hold back all other replies,

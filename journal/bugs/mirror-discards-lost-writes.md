@@ -1,6 +1,6 @@
 # A mirror discarded the only copy of lost writes
 
-**Found by** a review of this journal against the brief.
+**Found by** a review of this journal against the requirements.
 
 **How it showed.** A region failed over, and returned without the old owner's disk. The report listed no write, although the mirror had all of them. Separately, a dead node kept counting as one of the two holders of a list until an operator drained it.
 

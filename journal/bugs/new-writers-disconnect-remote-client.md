@@ -12,7 +12,7 @@ The proxy keeps a connection whose check found a closed client. The owner holds 
 of a queued write, which stop at four bytes.
 
 **Test.** The four remote cases of `TestSlowWritesOfSharedAttachmentCompleteBesideNewWriters` are disconnected without the fix. The script passes.
-With killed clients and random pauses, 0 of 2,448 successors failed or were overwritten. The tester had seen 14 of 1,758 fail.
+With killed clients and random pauses, 0 of 2,448 successors failed or were overwritten. Before the fix, 14 of 1,758 had failed.
 
 **Eight broken connections** in one write still disconnected the client. [Confirmations](closed-client-overwrites-successor.md#confirmations-replace-the-reconnections) have replaced this fix, and stay valid
 across the connections to one owner. `TestRemoteClientSurvivesEightReconnectionsOfItsProxy` shows it.
@@ -20,7 +20,7 @@ across the connections to one owner. `TestRemoteClientSurvivesEightReconnections
 **Closed local writers** disconnected it again, as an independent test of the confirmations found on a slow link. Each close replaced the connection, and each new writer
 made the resent write need a check. A proxy now keeps a connection that can still answer a write of a client that has declined an optional check. The order does not depend on
 the reconnection, because the owner holds every unconfirmed write. The cost: closed clients' writes use the volume's limits until that reply, and requests behind a held write wait for it.
-`TestRemoteClientSurvivesClosedWritersOfItsProxy` failed 3 of 3 runs without the fix. The tester's script passes.
+`TestRemoteClientSurvivesClosedWritersOfItsProxy` failed 3 of 3 runs without the fix. The original reproduction passes.
 
 **Open.** Each change of owner needs a new check, since the writers of a volume are not replicated. So does a new writer between two connections. The eighth byte of a reply depends on its result, and NBD has no
 other output that a server may send unasked. Resending without the check would let a closed client overwrite its successor.

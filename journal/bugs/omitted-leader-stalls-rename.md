@@ -8,6 +8,6 @@
 
 **Fix.** The remaining voter polls that leader, and now requests the leadership through Raft (`replaceOmittedLeader`). While an omitted voter leads, `quorum status` names it and lists the unconfigured members. It still fails, since commands cannot reach that leader.
 
-**Tests.** `TestOmittedLeaderWithOutdatedAddressIsReplaced` failed before the fix. `TestQuorumStatusFindsOmittedLeader` covers the status. Both of the tester's cases pass on real processes.
+**Tests.** `TestOmittedLeaderWithOutdatedAddressIsReplaced` failed before the fix. `TestQuorumStatusFindsOmittedLeader` covers the status. Both original cases pass on real processes.
 
 Renaming by an edit [was later removed](renamed-leader-keeps-voter-waiting.md), with the tests that depended on it.

@@ -9,7 +9,7 @@
 **Fix.** If the separate connection fails, the proxy also confirms on its own. Confirmations are numbered, so a repeated one cannot answer a later probe.
 Before it reconnects to cancel writes, the proxy opens a trial connection, which costs a handshake. Until that succeeds, the owner executes the writes that no later writer precedes.
 
-**Test.** `TestSharedAttachmentConfirmsWritesWhileOwnerRefusesConnections` and `TestClosedWriterDoesNotEndConnectionThatCannotBeReplaced` time out without the fix. Both of the tester's scripts pass.
+**Test.** `TestSharedAttachmentConfirmsWritesWhileOwnerRefusesConnections` and `TestClosedWriterDoesNotEndConnectionThatCannotBeReplaced` time out without the fix. Both original reproductions pass.
 
 ## Confirmations without a second connection
 

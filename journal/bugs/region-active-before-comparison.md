@@ -1,6 +1,6 @@
 # A returned region served before its older blocks were compared
 
-**Found by** a review of this journal against the brief, on a044907.
+**Found by** a review of this journal against the requirements, on a044907.
 
 **How it showed.** A region became `active` after a comparison of only the blocks that its standbys had received since their return. Snapshots and a former mirror's copy were never compared. After a failback, a difference in older blocks was only logged.
 

@@ -10,4 +10,4 @@
 
 **Cost.** The drain of a returned absent holder waits until a holder is reachable, or a new one has copied the writes.
 
-**Tests.** `TestRemovalRefusesAbsentHolderWithOnlyCopy`, `TestReturnedAbsentHolderIsSourceWhileHoldersAreDown` and `TestAbsentMirrorSuppliesListThatBothHoldersLost` failed before the fix. Both of the tester's cases pass on a local cluster.
+**Tests.** `TestRemovalRefusesAbsentHolderWithOnlyCopy`, `TestReturnedAbsentHolderIsSourceWhileHoldersAreDown` and `TestAbsentMirrorSuppliesListThatBothHoldersLost` failed before the fix. Both original cases pass on a local cluster.

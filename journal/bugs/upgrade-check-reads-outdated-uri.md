@@ -8,6 +8,6 @@
 
 **Fix.** The script repeats a failed read only if the URI has changed. Any other failure, and any difference in the data, still ends it.
 
-**Independent review.** It agreed with the cause, although the log does not name `stored` among the five. The first fix had no bound, and took a failed `volume uri` for a changed URI. The script now has the reviewer's correction.
+**Independent review.** It agreed with the cause, although the log does not name `stored` among the five. The first fix had no bound, and took a failed `volume uri` for a changed URI. The script now has the correction from its review.
 
 **Test.** The script itself.
