@@ -61,6 +61,9 @@ func newInitCommand(app *application) *cobra.Command {
 			"    --nodes east=10.0.1.1,10.0.1.2 --nodes west=10.0.2.1,10.0.2.2 --nodes north=10.0.3.1,10.0.3.2",
 		Args: requireArguments(0),
 		RunE: func(command *cobra.Command, _ []string) error {
+			if command.Flags().Changed("disks") && len(options.diskMountPoints) == 0 {
+				return errors.New("--disks is empty: expected the mount point of at least one disk")
+			}
 			options.indexMemory = getIfChanged(command, "index-memory", &indexMemory)
 			cluster, err := options.buildCluster()
 			if err != nil {

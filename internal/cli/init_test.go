@@ -65,6 +65,7 @@ func TestInitRejectsBadInputWithoutWriting(t *testing.T) {
 		testInitHosts + " --controllers south=a":           "south",
 		testInitHosts + " --controllers east=a,b":          "the loss of east stops the quorum",
 		testInitHosts + " --nodes-per-host 0":              "expected 1 to",
+		testInitHosts + " --disks=":                        "--disks is empty",
 		testInitHosts + " --peer-port 65535":               "1 to 65535",
 		testInitHosts + " --data-dir data":                 "absolute",
 		testInitHosts + " --nodes west=controller.invalid": "reserved domain",

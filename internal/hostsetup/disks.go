@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -60,6 +61,29 @@ func checkDisks(units []Unit, inspect func(path string) (filesystem, error)) err
 			failures = append(failures, fmt.Errorf(
 				"the filesystem of %s has %s, and its nodes need %s: mount its disk, or lower capacity",
 				node.DataDirectory, humanize.IBytes(found.sizeBytes), humanize.IBytes(capacityBytes)))
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// checkMountPoints detects a disk that is mounted in place of another: the directory of a unit is
+// absent, and the parent directory of another unit has an unused one of that name.
+func checkMountPoints(units []Unit) error {
+	var failures []error
+	for _, unit := range units {
+		if _, err := os.Stat(unit.DataDirectory); !errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		for _, other := range units {
+			diskPath := filepath.Dir(other.DataDirectory)
+			path := filepath.Join(diskPath, filepath.Base(unit.DataDirectory))
+			isUsed := slices.ContainsFunc(units, func(user Unit) bool { return user.DataDirectory == path })
+			if _, err := os.Stat(path); err == nil && !isUsed {
+				failures = append(failures, fmt.Errorf(
+					"data_directory %s of %s is absent, but %s exists: mount that disk at %s, or remove that directory",
+					unit.DataDirectory, unit.Identity, path, filepath.Dir(unit.DataDirectory)))
+				break
+			}
 		}
 	}
 	return errors.Join(failures...)

@@ -1,13 +1,16 @@
 package hostsetup
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
 
 	"github.com/epochvol/epochvol/internal/config"
+	"github.com/epochvol/epochvol/internal/security"
 )
 
 // createCores numbers the CPUs as Linux does on x86: every first thread, and then every second.
@@ -104,6 +107,53 @@ func TestUnmountedDiskIsRefused(t *testing.T) {
 		err = checkDisks(units, inspect)
 		if (err == nil) != (expectedError == "") || !strings.Contains(fmt.Sprint(err), expectedError) {
 			t.Errorf("%s: the error is %v, expected %q", directories, err, expectedError)
+		}
+	}
+}
+
+func TestDiskAtAnotherMountPointIsRefused(t *testing.T) {
+	for _, test := range []struct{ configured, existing, expectedError string }{
+		{"a/1 b/2", "", ""},
+		{"a/1 b/2", "a/1 b/2", ""},
+		{"a/1 b/2", "a/1 b/lost+found", ""},
+		{"a/data b/data", "a/data", ""},
+		{"a/1 b/2", "a/2 b/1", "/b/1 exists"},
+		{"a/1 b/2", "a/2", "/a/2 exists"},
+	} {
+		root := t.TempDir()
+		var directories []string
+		for path := range strings.FieldsSeq(test.configured) {
+			directories = append(directories, filepath.Join(root, path))
+		}
+		units, err := planUnits(createCluster(directories...), "a.example", nil)
+		for path := range strings.FieldsSeq(test.existing) {
+			err = errors.Join(err, os.MkdirAll(filepath.Join(root, path), 0o700))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = checkMountPoints(units)
+		if (err == nil) != (test.expectedError == "") || !strings.Contains(fmt.Sprint(err), test.expectedError) {
+			t.Errorf("%+v: the error is %v", test, err)
+		}
+	}
+}
+
+func TestEachMissingCertificateFileIsRefused(t *testing.T) {
+	cluster, units := createCluster(), []Unit{{Identity: security.GetNodeIdentity("east-1")}}
+	cluster.Security.CertificateDirectory = t.TempDir()
+	files := security.GetFiles(cluster.Security.CertificateDirectory, units[0].Identity)
+	paths := []string{files.KeyFile, files.CertificateFile, files.BundleFile}
+	for _, missingPath := range paths {
+		err := os.MkdirAll(files.Directory, 0o700)
+		for _, path := range paths {
+			err = errors.Join(err, os.WriteFile(path, nil, 0o600))
+		}
+		if err := errors.Join(err, checkCertificates(cluster, units), os.Remove(missingPath)); err != nil {
+			t.Fatal(err)
+		}
+		if err := checkCertificates(cluster, units); !strings.Contains(fmt.Sprint(err), missingPath) {
+			t.Errorf("the error is %v, expected the absence of %s", err, missingPath)
 		}
 	}
 }

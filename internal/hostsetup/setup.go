@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/epochvol/epochvol/internal/atomicfile"
 	"github.com/epochvol/epochvol/internal/config"
@@ -37,10 +38,12 @@ func SetUpHost(ctx context.Context, cluster *config.Cluster, host string, isBoot
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(checkCertificates(cluster, units), checkDisks(units, inspectFilesystem)); err != nil {
+	owner, err := findServiceUser()
+	if err != nil {
 		return nil, err
 	}
-	owner, err := findServiceUser()
+	err = errors.Join(checkConfigReadable(ctx, owner), checkCertificates(cluster, units),
+		checkDisks(units, inspectFilesystem), checkMountPoints(units))
 	if err != nil {
 		return nil, err
 	}
@@ -52,6 +55,22 @@ func SetUpHost(ctx context.Context, cluster *config.Cluster, host string, isBoot
 	return units, startUnits(ctx, units, isBootstrap)
 }
 
+// checkConfigReadable tests ConfigPath as owner, so that parent directories and ACLs count too.
+func checkConfigReadable(ctx context.Context, owner fileOwner) error {
+	command := exec.CommandContext(ctx, "test", "-r", ConfigPath)
+	command.SysProcAttr = &syscall.SysProcAttr{
+		Credential: &syscall.Credential{Uid: uint32(owner.userID), Gid: uint32(owner.groupID)},
+	}
+	err := command.Run()
+	if _, isUnreadable := errors.AsType[*exec.ExitError](err); isUnreadable {
+		return fmt.Errorf("the user %s cannot read %s: run `chmod a+rX %s %[2]s`",
+			serviceUserName, ConfigPath, filepath.Dir(ConfigPath))
+	} else if err != nil {
+		return fmt.Errorf("test %s as the user %s, which needs root: %w", ConfigPath, serviceUserName, err)
+	}
+	return nil
+}
+
 func checkCertificates(cluster *config.Cluster, units []Unit) error {
 	if cluster.Security.CertificateDirectory == "" {
 		return nil
@@ -59,8 +78,11 @@ func checkCertificates(cluster *config.Cluster, units []Unit) error {
 	var failures []error
 	for _, unit := range units {
 		files := security.GetFiles(cluster.Security.CertificateDirectory, unit.Identity)
-		if _, err := os.Stat(files.KeyFile); err != nil {
-			failures = append(failures, fmt.Errorf("find the certificate of %s: %w", unit.Identity, err))
+		for _, path := range []string{files.KeyFile, files.CertificateFile, files.BundleFile} {
+			if _, err := os.Stat(path); err != nil {
+				failures = append(failures, fmt.Errorf("find the certificate of %s: %w", unit.Identity, err))
+				break
+			}
 		}
 	}
 	return errors.Join(failures...)

@@ -36,9 +36,14 @@ func TestSetupStartsNodeOnEachOfEightDisks(t *testing.T) {
 			--nodes east=127.0.1.1 --nodes west=127.0.1.2 --nodes north=127.0.1.3`)
 	const setupCommand = "epochvol setup 127.0.1.1 --bootstrap"
 	h.expectError(setupCommand, "/mnt/disk8 of node east-8 is on the same filesystem as /")
+	h.RunScript("mount -t tmpfs -o size=2G disk /mnt/disk8; chmod 640 /etc/epochvol/cluster.yaml")
+	h.expectError(setupCommand, "the user epochvol cannot read /etc/epochvol/cluster.yaml")
+	h.RunScript("chmod a+rX /etc/epochvol /etc/epochvol/cluster.yaml; mkdir /mnt/disk2/east-1")
+	h.expectError(setupCommand, "/mnt/disk2/east-1 exists: mount that disk at /mnt/disk1")
+	h.RunScript("rmdir /mnt/disk2/east-1")
 	h.expectOutput("find /mnt /etc/systemd/system -name '*east-*'", "")
 
-	h.RunScript("mount -t tmpfs -o size=2G disk /mnt/disk8; " + setupCommand)
+	h.RunScript(setupCommand)
 	h.RunScript(`for number in $(seq 8); do
 			until [ -d /mnt/disk$number/east-$number/store ]; do sleep 0.2; done
 			systemctl is-enabled epochvol-node@east-$number
