@@ -30,6 +30,8 @@ func GenerateID() uint64 {
 
 // CreateVolumes records the volumes; WaitUntilServing waits until they are served.
 // For a clone without SourceGenerations, it looks up the present ones first.
+// If a controller of an earlier release ignores request.RemoteCopies, the volumes exist, and the
+// error is connect.CodeFailedPrecondition.
 // A zero request.RequestId is replaced, in a copy of request, with a random value.
 func (c *Client) CreateVolumes(ctx context.Context, request *epochvolv1.CreateVolumesRequest) (*epochvolv1.CreateVolumesResponse, error) {
 	if clone := request.GetClone(); clone != nil && len(clone.SourceGenerations) == 0 {
@@ -40,7 +42,18 @@ func (c *Client) CreateVolumes(ctx context.Context, request *epochvolv1.CreateVo
 		request = proto.CloneOf(request)
 		request.Clone.SourceGenerations = generations
 	}
-	return callHedged(ctx, c, adminService.CreateVolumes, assignRequestID(request))
+	response, err := callHedged(ctx, c, adminService.CreateVolumes, assignRequestID(request))
+	if err != nil || request.GetRemoteCopies() == 0 || len(request.GetNames()) == 0 {
+		return response, err
+	}
+	listing, err := c.listKnownVolumes(ctx, request.Names[:1])
+	if err != nil {
+		return nil, fmt.Errorf("check remote_copies of the created volume %s: %w", request.Names[0], err)
+	}
+	if err := checkRemoteCopiesApplied(request.RemoteCopies, listing.GetVolumes()); err != nil {
+		return nil, err
+	}
+	return response, nil
 }
 
 // ListVolumes returns the named volumes, or every volume if request.Names is empty.

@@ -2,6 +2,9 @@ package client
 
 import (
 	"context"
+	"fmt"
+
+	"connectrpc.com/connect"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 )
@@ -18,4 +21,15 @@ func (c *Client) WaitUntilWitnessComplete(
 
 func isWitnessPending(volume *epochvolv1.Volume) bool {
 	return volume.GetRemoteCopies() > 1 && volume.GetWitnessNode() != "" && !volume.GetIsWitnessComplete()
+}
+
+// checkRemoteCopiesApplied detects a controller that has ignored remoteCopies. It lists the value 0.
+func checkRemoteCopiesApplied(remoteCopies uint32, volumes []*epochvolv1.Volume) error {
+	if remoteCopies == 0 || len(volumes) == 0 || volumes[0].GetRemoteCopies() != 0 {
+		return nil
+	}
+	return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(
+		"the active controller runs an earlier release, and has applied the request for volume %s without "+
+			"remote_copies=%d: upgrade the controllers, and run `epochvol volume update %[1]s --remote-copies %d`",
+		volumes[0].GetName(), remoteCopies))
 }

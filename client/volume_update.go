@@ -25,6 +25,9 @@ func (c *Client) UpdateVolume(
 				volume.GetName(), volume.GetChosenStandbyRegion(), expected))
 		}
 	}
+	if err := checkRemoteCopiesApplied(request.GetRemoteCopies(), response.GetVolumes()); err != nil {
+		return nil, err
+	}
 	return response, err
 }
 

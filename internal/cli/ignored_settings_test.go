@@ -15,7 +15,9 @@ func TestSettingsThatAnEarlierControllerIgnoresAreErrors(t *testing.T) {
 		&epochvolv1.UpdateVolumeResponse{Volumes: []*epochvolv1.Volume{volume}})
 	for _, commandLine := range []string{
 		"volume create a --size 1GiB --region east --remote-copies 2",
+		"volume create a --size 1GiB --region east --remote-copies 2 --no-wait",
 		"volume update a --mode sync --remote-copies 2",
+		"volume update a --remote-copies 1",
 		"volume update a --mode sync --standby west",
 	} {
 		mock.expectFailure(commandLine, "earlier release")

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"errors"
-	"fmt"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -57,13 +56,4 @@ func formatWitness(volume *epochvolv1.Volume) string {
 	default:
 		return node + " (no current full copy)"
 	}
-}
-
-// checkRemoteCopiesSupported detects a controller that has ignored remoteCopies. It lists the value 0.
-func checkRemoteCopiesSupported(remoteCopies uint32, volumes []*epochvolv1.Volume) error {
-	if remoteCopies < 2 || len(volumes) == 0 || volumes[0].GetRemoteCopies() != 0 {
-		return nil
-	}
-	return fmt.Errorf("volume %s has 1 remote copy, because the active controller runs an earlier release: "+
-		"finish the upgrade, and run `epochvol volume update %[1]s --remote-copies %d`", volumes[0].GetName(), remoteCopies)
 }

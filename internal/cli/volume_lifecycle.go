@@ -127,9 +127,6 @@ func newVolumeCreateCommand(app *application) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := checkRemoteCopiesSupported(request.RemoteCopies, volumes); err != nil {
-			return err
-		}
 		if *isJSON {
 			return app.printJSON(convertMessages(volumes))
 		}

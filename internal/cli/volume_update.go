@@ -56,8 +56,8 @@ func newVolumeUpdateCommand(app *application) *cobra.Command {
 			return fmt.Errorf("update volume %s: %w", request.Name, err)
 		}
 		app.printWarnings(response.GetWarnings())
-		if err := checkRemoteCopiesSupported(request.RemoteCopies, response.GetVolumes()); err != nil || wait.isDisabled {
-			return err
+		if wait.isDisabled {
+			return nil
 		}
 		return app.waitForUpdate(ctx, admin, wait, request, response.GetVolumes())
 	})
