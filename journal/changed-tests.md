@@ -488,9 +488,15 @@ Two models that wrote none of the changes compared these entries with their diff
 
 ## The documented disk size
 
-`TestRegionLossAtTheDocumentedDiskSize` passed in one full run and failed in the next. With eight copies running at once on one disk, all eight failed: seven with refused overwrites, and one with a copy that waited for space. Four had the spare's promotion for space, and four did not; three of the first four failed a phase earlier than the others. That is a bug of the product, which is not fixed and is a known issue again.
+These changes have had no independent review.
 
-The test is **weaker** until then. Its size, workload and timeouts are the same, but it only logs those two failures. It still requires the writes before the loss, the failover and every volume's data. This change has had no independent review.
+| Test | Change |
+|---|---|
+| `TestRegionLossAtTheDocumentedDiskSize` | For a while it only logged refused overwrites and missing copies. It is again what it was before, byte for byte |
+| `checkRetention` of the simulation | A follower could drop its data only once another was complete through its end. Now it also may if a follower of the same region has confirmed one range that contains all of it. The rule between regions is unchanged. The mutation `witness-released-beside-a-hole` fails the new rule |
+| `fillNodeExactly` | After `fillNodeUntil` it overwrote that filler, so a part of its fill was garbage, which a node now frees. It writes another volume, and reaches the same fill with live data |
+| `TestWritesWaitOnlyWhileAMirrorCopyGivesWay` | It runs no tick, so it marks its filler as measured. The assertions are the same |
+| `TestRebuiltStandbyOfVolumeWithFullMirrorIsEvicted` | It was an expected failure, and is an assertion |
 
 ## Claims by clones
 

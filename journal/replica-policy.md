@@ -16,6 +16,7 @@ waits for it: a copy within a region is faster, and either ends the dependence o
 A volume with `--local-copies 1` gets that copy too, until a remote one is reachable. The first version also did so for a volume at home
 whose standby's region had failed. A complete mirror suspends the absent standby, which makes the rebuilt copy permanent instead of
 optional. That takes space from operators who chose one local copy to save it, and it changed seven scenarios, so it was narrowed.
+The replacement of a suspended standby is now [optional too](transient-space.md#a-rebuilt-standby-beside-a-full-mirror).
 
 Two scenarios seemed to read a wrong sector after this change. They corrupt the promoted standby on purpose, and the new mirror
 copies that block. The reference copy is still kept if that mirror takes over, which
@@ -58,4 +59,6 @@ would not cover a disk's quota, which behaves alike. This was tested in the flee
 
 The spare took the second node of a region of two, so nothing could replace a full witness: its volumes got `ENOSPC` until the lost region returned. The spare now takes the witness's role once the witness's node pauses first copies and its own does not. The first attempt used `IsFull`. It passed in the simulation at 97%, and failed on real processes, whose witness refused writes at 91%. There writes now resume after 1.6 s (one run; 1.8 s with 91abe14).
 
-In that state `volume show` also said that no node had room for a standby, although the spare's had. That was not fixed separately.
+That rule moved all witnesses of a node after one report, which stored their logs twice. [Its replacement](transient-space.md#moving-a-witness) plans with the groups' sizes.
+
+In that state `volume show` also said that no node had room for a standby, although the spare's had. The placement omits each node that has a replica, so the standby now goes to the spare's node if the witness's lacks room.

@@ -48,7 +48,7 @@ the witness that remains stores each overwritten block again, and is refused 3% 
 | **Evict at 94%, and raise the standbys' limit by the evictable bytes, to at most 97%** | Chosen |
 
 While the eviction would take the node below 88%, it refuses no growth. Otherwise it evicts from 89%, so that the
-growth reserve is whole before any write is refused. Before an eviction it frees overwritten blocks for up to 1 s.
+growth reserve is whole before any write is refused. [Transient bytes](transient-space.md) cause no eviction.
 
 ## A witness's copy
 

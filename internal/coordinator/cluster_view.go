@@ -147,3 +147,7 @@ func (v *clusterView) CanStoreCopy(name string, role wire.Role) bool {
 	}
 	return v.batch.CanStoreCopy(name, v.edit.record)
 }
+
+func (v *clusterView) ShouldMoveWitness(witnessName, spareName string) bool {
+	return v.batch.ShouldMoveWitness(v.edit.record, witnessName, spareName)
+}

@@ -134,8 +134,8 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 			changed, transactions = append(changed, g), append(transactions, createGroupPut(next))
 			continue
 		}
-		if c.canLeaveSlowOwner(g, now) {
-			recoveries = append(recoveries, c.newRecovery(g, causeSlowOwner))
+		if handover := c.planSlowOwnerHandover(g, placement); handover != nil {
+			recoveries = append(recoveries, handover)
 			continue
 		}
 		if next := c.planRecord(g, status, pass, placement); next != nil {
@@ -152,7 +152,10 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 	// An owner has few partners, so a batch in this order calls few nodes.
 	slices.SortStableFunc(recoveries, func(a, b *recovery) int { return strings.Compare(a.record.Owner.Node, b.record.Owner.Node) })
 	for batch := range slices.Chunk(recoveries, maxRecoveryBatchSize) {
-		c.SpawnTask(func(task *eventloop.Task) { c.recoverGroups(task, batch) })
+		c.SpawnTask(func(task *eventloop.Task) {
+			defer releaseHandoverSpace(batch)
+			c.recoverGroups(task, batch)
+		})
 	}
 	if len(c.moves.waiting) > 0 && !c.moves.isRunning {
 		c.SpawnTask(c.runMoves)

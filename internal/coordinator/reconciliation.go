@@ -65,6 +65,12 @@ func (p *placementBatch) approachTarget(edit *recordEdit, replicas replicaset.Se
 			p.countAddedLoad(edit.record, replicas.FindByNode(action.Node), replica.Assignment)
 		}
 	}
+	witness := replicas.FindByRole(replicaset.Witness, replicaset.Counted)
+	spare := replicas.FindByRole(replicaset.Spare, replicaset.Counted)
+	if nextWitness := next.FindByRole(replicaset.Witness, replicaset.Counted); witness != nil && spare != nil &&
+		nextWitness != nil && nextWitness.Node == spare.Node {
+		p.CountWitnessMove(edit.record, witness.Node, spare.Node)
+	}
 }
 
 // countAddedLoad counts what next needs beyond previous, the replica that its node had, or nil.

@@ -35,10 +35,12 @@ const (
 // recovery is one attempt to end one epoch of one group. Failover, owner restart, switchover
 // and failback are all this procedure; they differ only in the candidate.
 type recovery struct {
-	group  *group
-	record *wire.GroupRecord
-	floor  uint64
-	cause  recoveryCause
+	// releaseSpace is nil unless planSlowOwnerHandover has reserved the group's size on the mirror.
+	releaseSpace func()
+	group        *group
+	record       *wire.GroupRecord
+	floor        uint64
+	cause        recoveryCause
 	// purpose is empty unless the queue of planned moves started the recovery.
 	purpose movePurpose
 	// isForced accepts void guarantees. isPreview seals and commits nothing.

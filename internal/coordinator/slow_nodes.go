@@ -31,6 +31,33 @@ func (n *node) hasAppliedRevision(revision int64) bool {
 	return n != nil && n.status.GetRevision() >= revision
 }
 
+// planSlowOwnerHandover returns the recovery that takes g from a slow owner, or nil. An owner that
+// still works keeps g if the mirror's node needs that space for the logs of absent standbys.
+func (c *Coordinator) planSlowOwnerHandover(g *group, p *placementBatch) *recovery {
+	if !c.canLeaveSlowOwner(g, p.now) {
+		return nil
+	}
+	var releaseSpace func()
+	switch health.Cause(c.findStore(g.record.Owner).record.SlowCause) {
+	case health.DiskSlow, health.NetworkSlow, health.CPUStarved:
+		if releaseSpace = p.ReserveHandover(c.findHandoverTarget(g, p.now).record.Name, g.record); releaseSpace == nil {
+			return nil
+		}
+	default:
+	}
+	handover := c.newRecovery(g, causeSlowOwner)
+	handover.releaseSpace = releaseSpace
+	return handover
+}
+
+func releaseHandoverSpace(recoveries []*recovery) {
+	for _, r := range recoveries {
+		if r.releaseSpace != nil {
+			r.releaseSpace()
+		}
+	}
+}
+
 // canLeaveSlowOwner reports whether the owner of g is slow and a healthy mirror can take over now.
 func (c *Coordinator) canLeaveSlowOwner(g *group, now time.Duration) bool {
 	if !c.findStore(g.record.Owner).isSlow() || !c.findHandoverTarget(g, now).isHealthy(now) {

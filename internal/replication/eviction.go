@@ -44,8 +44,18 @@ func (g *group) reconcileOptionalCopy() {
 	}
 }
 
+// retainWitnessLog excludes the sequences after start from a complete optional copy. The witness that
+// holds them can then be released, instead of storing them a second time for the whole outage.
+func (g *group) retainWitnessLog(start uint64) {
+	if g.hasOptionalData() && len(g.metadata.Holes) == 0 && start < g.metadata.OptionalCopy.End {
+		g.metadata.OptionalCopy = &wire.OptionalCopy{End: start}
+		g.saveMetadata()
+		g.scheduleConfirmation()
+	}
+}
+
 func (g *group) hasOptionalData() bool {
-	return g.metadata.OptionalCopy != nil && !g.metadata.OptionalCopy.IsEvicted
+	return g.metadata.OptionalCopy.GetEnd() > 0 && !g.metadata.OptionalCopy.IsEvicted
 }
 
 func (g *group) isCopyEvictable() bool {
@@ -101,30 +111,32 @@ func (e *Engine) measureOptionalData(task *eventloop.Task) {
 }
 
 // isEvicting reports whether space is about to be freed, so that a write should wait and not fail.
+// Either the transient bytes are freed, or an eviction follows.
 func (e *Engine) isEvicting() bool {
 	s := &e.classSpace
-	return s.isEvictionRunning || (s.hasEvictableCopy || s.hasEvictableDrill) && e.mustEvictOptionalData()
+	hasEvictableData := s.hasEvictableCopy || s.hasEvictableDrill
+	return s.isEvictionRunning || hasEvictableData && e.exceedsEvictionLimit(e.store.GetUsage().LiveBytes)
 }
 
-// mustEvictOptionalData reports whether writes need more space than the mirrors' copies can free.
-func (e *Engine) mustEvictOptionalData() bool {
-	s, usage := &e.classSpace, e.store.GetUsage()
-	mirrorBytes := e.mirrors.freeingBytes
-	if !e.mirrors.isEvictionExhausted && !s.hasEvictableDrill {
-		mirrorBytes += e.mirrors.copyBytes
+// mustEvictOptionalData reports whether writes need more space than the mirrors' copies and the
+// transient bytes can free.
+func (e *Engine) mustEvictOptionalData() bool { return e.exceedsEvictionLimit(e.getSettledBytes()) }
+
+func (e *Engine) exceedsEvictionLimit(sizeBytes uint64) bool {
+	switch {
+	case e.classSpace.hasEvictableDrill: // It gives way before a mirror's copy.
+		return sizeBytes > capacity.LastResortLimit.GetBytes(e.store.GetUsableBytes())+e.mirrors.freeingBytes
+	case e.isShortOnlyForOptionalCopies():
+		return !e.isWithinLimit(sizeBytes, capacity.FollowerLimit)
 	}
-	limit := capacity.LastResortLimit
-	if !s.hasEvictableDrill && e.isShortOnlyForOptionalCopies() {
-		limit = capacity.FollowerLimit
-	}
-	return usage.LiveBytes > limit.GetBytes(usage.UsableBytes)+mirrorBytes
+	return !e.isWithinLimit(sizeBytes, capacity.LastResortLimit)
 }
 
 // isShortOnlyForOptionalCopies reports whether their eviction would end any shortage. The node then
 // refuses no growth, and keeps them for as long as it can: each overwrite of an evicted copy is new data.
 func (e *Engine) isShortOnlyForOptionalCopies() bool {
-	copyBytes, usage := e.classSpace.optionalCopyBytes, e.store.GetUsage()
-	return copyBytes > 0 && !isShortOfSpace(usage.LiveBytes-min(usage.LiveBytes, copyBytes), usage.UsableBytes)
+	copyBytes, settledBytes := e.classSpace.optionalCopyBytes, e.getSettledBytes()
+	return copyBytes > 0 && !isShortOfSpace(settledBytes-min(settledBytes, copyBytes), e.store.GetUsableBytes())
 }
 
 // startEviction closes drills and then drops optional copies, one after another, until the store is below their limit.
@@ -138,21 +150,20 @@ func (e *Engine) startEviction() {
 	if !s.hasEvictableCopy {
 		s.optionalCopyBytes = 0
 	}
-	if s.isEvictionRunning || !e.isEvicting() {
+	if s.isEvictionRunning || !e.isEvicting() || !e.mustEvictOptionalData() {
 		return
 	}
 	s.isEvictionRunning = true
 	e.scheduler.SpawnTask(func(task *eventloop.Task) {
 		defer func() { s.isEvictionRunning = false }()
 		e.measureOptionalData(task)
-		e.awaitFreedVersions(task)
 		for e.mustEvictOptionalData() {
 			var g *group
 			if drills := e.measureDrills(task); len(drills) > 0 {
 				g = drills[0].group
 				g.evictDrill(drills[0].pin)
 			} else if g = e.findEvictableCopy(); g != nil {
-				g.evictCopy()
+				g.evictCopyIfUseful(task)
 			}
 			if g == nil || e.checkStoreError(g.freeEvictedVersions(task)) != nil {
 				return
@@ -162,13 +173,21 @@ func (e *Engine) startEviction() {
 	})
 }
 
-// awaitFreedVersions returns once the live bytes need no eviction, or after mirrorFreeingDelay. An
-// overwritten version is live until the replica's horizon has passed it and the index has freed it.
-func (e *Engine) awaitFreedVersions(task *eventloop.Task) {
-	deadline := e.getTime() + mirrorFreeingDelay
-	isNeeded := func() bool { return e.mustEvictOptionalData() && e.getTime() < deadline }
-	for e.freeOverwrittenBlocks(task, isNeeded); isNeeded(); e.freeOverwrittenBlocks(task, isNeeded) {
-		task.SleepFor(tickInterval)
+// evictCopyIfUseful keeps a complete copy whose optional part has been overwritten, since dropping
+// that would free nothing.
+func (g *group) evictCopyIfUseful(task *eventloop.Task) {
+	copied := g.metadata.OptionalCopy
+	var optionalBytes uint64
+	var err error
+	task.RunBlocking(func() {
+		optionalBytes, err = g.engine.store.EstimateScanBytes(g.id, store.Range{End: store.Sequence(copied.End)})
+	})
+	switch {
+	case g.metadata.OptionalCopy != copied || !g.isCopyEvictable():
+	case g.engine.checkStoreError(err) == nil && optionalBytes == 0 && len(g.metadata.Holes) == 0:
+		g.retainWitnessLog(0)
+	default:
+		g.evictCopy()
 	}
 }
 

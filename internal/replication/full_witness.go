@@ -34,7 +34,7 @@ func (s *stream) mustPaceWritersForCopy() bool {
 func (o *owner) describeFullWitness(status *wire.GroupStatus, now time.Duration) {
 	s := o.witness
 	if !s.isFullWitness() {
-		if s.hasCopy() && s.end > 0 && !o.standby.hasCopy() {
+		if s.hasCopy() && s.end > 0 && (!o.standby.hasCopy() || o.hasOnlyComparedCopy()) {
 			status.FullWitnessNumber = s.followerNumber
 		}
 		return

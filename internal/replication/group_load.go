@@ -16,15 +16,16 @@ const loadInterval = 900 * time.Millisecond
 
 // groupLoad is an owner's measurement at Engine.loadTime.
 type groupLoad struct {
-	isMeasured                     bool
-	dataBytes, logBytes, readBytes uint64
+	isMeasured                                bool
+	dataBytes, tailBytes, logBytes, readBytes uint64
 	// volumeBytes is immutable, and nil if the group has one volume.
 	volumeBytes map[uint32]uint64
 }
 
 func (l groupLoad) isEqual(other groupLoad) bool {
 	hasSameTraffic := l.logBytes == other.logBytes && l.readBytes == other.readBytes
-	hasSameData := l.dataBytes == other.dataBytes && maps.Equal(l.volumeBytes, other.volumeBytes)
+	hasSameData := l.dataBytes == other.dataBytes && l.tailBytes == other.tailBytes &&
+		maps.Equal(l.volumeBytes, other.volumeBytes)
 	return l.isMeasured == other.isMeasured && hasSameTraffic && hasSameData
 }
 
@@ -49,9 +50,9 @@ type storeVersion struct {
 
 // sizeEstimate is a group's stored bytes at one version of the store.
 type sizeEstimate struct {
-	version     storeVersion
-	dataBytes   uint64
-	volumeBytes map[store.VolumeID]uint64
+	version              storeVersion
+	dataBytes, tailBytes uint64
+	volumeBytes          map[store.VolumeID]uint64
 }
 
 func (e *Engine) getStoreVersion() storeVersion {
@@ -65,7 +66,7 @@ func (o *owner) describeLoad() *wire.GroupLoad {
 		return nil
 	}
 	return &wire.GroupLoad{
-		DataBytes: o.load.dataBytes, LogBytes: o.load.logBytes, ReadBytes: o.load.readBytes,
+		DataBytes: o.load.dataBytes, TailBytes: o.load.tailBytes, LogBytes: o.load.logBytes, ReadBytes: o.load.readBytes,
 		MonotonicNanoseconds: int64(o.engine.loadTime), VolumeBytes: o.load.volumeBytes,
 	}
 }
@@ -94,7 +95,7 @@ func (e *Engine) startLoadMeasurement(now time.Duration) {
 		}
 		e.loadTime = now
 		for index, o := range owners {
-			loads[index].dataBytes = dataBytes[index]
+			loads[index].dataBytes, loads[index].tailBytes = dataBytes[index], o.group.size.tailBytes
 			loads[index].volumeBytes = o.group.listVolumeBytes()
 			if !o.load.isEqual(loads[index]) {
 				o.load, o.isReported = loads[index], false
@@ -115,13 +116,14 @@ func (e *Engine) estimateDataBytes(task *eventloop.Task, groups []*group) (dataB
 	if isCurrent {
 		return dataBytes, nil
 	}
-	volumeBytes := make([]map[store.VolumeID]uint64, len(groups))
+	volumeBytes, tailBytes := make([]map[store.VolumeID]uint64, len(groups)), make([]uint64, len(groups))
 	countsBase := make([]bool, len(groups))
 	for index, g := range groups {
 		countsBase[index] = g.owner != nil && g.transfer.MayHaveBase()
 	}
 	task.RunBlocking(func() {
 		for index := 0; index < len(groups) && err == nil; index++ {
+			tailBytes[index] = e.store.CountTailBytes(groups[index].id)
 			dataBytes[index], volumeBytes[index], err = e.store.CountStoredBytes(groups[index].id)
 			if err == nil && countsBase[index] {
 				dataBytes[index], err = e.addBaseBytes(groups[index].id, volumeBytes[index])
@@ -132,7 +134,7 @@ func (e *Engine) estimateDataBytes(task *eventloop.Task, groups []*group) (dataB
 		return dataBytes, e.checkStoreError(err)
 	}
 	for index, g := range groups {
-		g.size = sizeEstimate{version, dataBytes[index], volumeBytes[index]}
+		g.size = sizeEstimate{version, dataBytes[index], min(tailBytes[index], dataBytes[index]), volumeBytes[index]}
 	}
 	return dataBytes, nil
 }

@@ -31,11 +31,19 @@ func (e *Engine) hasEvictedMirrorCopy(now time.Duration) bool {
 // mirrorFreeingDelay is the time that the store gets to start freeing a dropped copy.
 const mirrorFreeingDelay = time.Second
 
-// isFreeingSpace reports whether a copy is giving way, so that a write should wait and not fail.
+// getEvictableMirrorBytes returns what the mirrors' copies are freeing, or can still free.
+func (e *Engine) getEvictableMirrorBytes() uint64 {
+	if e.mirrors.isEvictionExhausted {
+		return e.mirrors.freeingBytes
+	}
+	return e.mirrors.freeingBytes + e.mirrors.copyBytes
+}
+
+// isFreeingSpace reports whether a copy or transient data is giving way, so that a write should wait and not fail.
 func (e *Engine) isFreeingSpace() bool {
 	s, usableBytes := &e.mirrors, e.store.GetUsableBytes()
 	switch {
-	case e.isEvicting():
+	case e.isEvicting(), e.isShortageTransient():
 		return true
 	case e.store.GetClaimedBytes() <= capacity.EvictionLimit.GetBytes(usableBytes):
 		return false

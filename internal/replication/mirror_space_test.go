@@ -33,6 +33,7 @@ func TestWritesWaitOnlyWhileAMirrorCopyGivesWay(t *testing.T) {
 	m := startTestMirror(t)
 	m.receiveWrites(5, 5)
 	m.fillStore(capacity.GrowthLimit)
+	m.engine.classSpace.transient.liveBytes = m.engine.store.GetUsage().LiveBytes // The filler is settled.
 	m.engine.maintainMirrors(0)
 	for now, expected := range map[time.Duration]bool{0: true, mirrorFreeingDelay: false} {
 		m.loop.now = now

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/pool"
+	"github.com/epochvol/epochvol/internal/replication/transfer"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -145,7 +146,9 @@ func (r *receiver) applyCommand(command *wire.StreamCommand) {
 	case command.Record != nil:
 		r.engine.adoptRecord(command.Record)
 	case command.ReleaseThrough != 0:
-		if g.membership.GetLoadRole() == wire.Role_ROLE_WITNESS && !g.inbound.isFlowing && g.end <= store.Sequence(command.ReleaseThrough) {
+		released := &wire.SequenceRange{Start: command.ReleaseAfter, End: command.ReleaseThrough}
+		isRedundant := g.end <= store.Sequence(released.End) && containsRanges(released, transfer.EncodeRanges(g.getRanges()))
+		if g.membership.GetLoadRole() == wire.Role_ROLE_WITNESS && !g.inbound.isFlowing && isRedundant {
 			g.discardData()
 		}
 		g.scheduleConfirmation()

@@ -59,6 +59,10 @@ func (g *group) acceptGroupOffer(witness *peer, fetch *wire.GroupFetch) *wire.Re
 		GroupId: uint64(g.id), Version: g.metadata.Record.Version, CompleteEnd: uint64(completeEnd),
 		IsWitnessAwaited: slices.Contains(g.transfer.GetDamage().GetAwaitedNodes(), witness.name),
 	}
+	if len(source.Ranges) > 0 {
+		g.retainWitnessLog(source.Ranges[0].Start)
+		progress.IsCatchingUp = g.isCatchingUpWith(witness, source.Ranges)
+	}
 	if g.metadata.OptionalCopy != nil {
 		progress.CompleteEnd = 0 // The witness must keep what this node may evict.
 	}
@@ -70,6 +74,21 @@ func (g *group) acceptGroupOffer(witness *peer, fetch *wire.GroupFetch) *wire.Re
 	dependsOnWitness := !isSupplied || hasHole && witness.source.GetBytesPerSecond() > 0
 	progress.IsRelayed = dependsOnWitness && hasSpace && fetch.Fork >= source.Horizon
 	return progress
+}
+
+// isCatchingUpWith reports whether the standby is about to make offered, the ranges of witness, redundant.
+func (g *group) isCatchingUpWith(witness *peer, offered []*wire.SequenceRange) bool {
+	held, start := transfer.EncodeRanges(g.getRanges()), offered[0].Start
+	if start < g.metadata.OptionalCopy.GetEnd() {
+		return false
+	}
+	isFirstCopy := g.getCompleteEnd() == 0 && len(g.metadata.Holes) > 0
+	if isFirstCopy && (witness.isRemote() || len(held) == 0 || start < held[len(held)-1].Start) {
+		return false // The release waits for the whole copy.
+	}
+	hasOffer := slices.ContainsFunc(held, func(outer *wire.SequenceRange) bool { return containsRanges(outer, offered) })
+	isFollowingLog := len(g.metadata.Holes) == 0 && g.inbound.isFlowing
+	return hasOffer || isFollowingLog || g.getMaxPieceBytes() > 0 || g.engine.isShortageTransient()
 }
 
 // isSuppliedByOwner reports whether the owner delivers what the standby lacks, so that a relay

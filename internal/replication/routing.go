@@ -31,7 +31,7 @@ func (o *owner) updateStreams(now time.Duration) {
 	standby, witness := o.standby, o.witness
 	if witness != nil {
 		isNeeded := !standby.isCurrent(now) || standby.isOutOfSpace() || o.getLag(now) >= witnessLag ||
-			standby.hasConfirmation && !standby.isComplete() && !witness.peer.isWitnessFull() && (o.hasFormerStandby() || !o.areHolesCovered())
+			o.needsWitnessDuringBackfill()
 		isNeeded = isNeeded || o.isStandbyBypassed() || witness.isActive && o.isStandbyCatchingUp(now)
 		if isNeeded {
 			o.witnessNeededTime = now
@@ -45,12 +45,12 @@ func (o *owner) updateStreams(now time.Duration) {
 		case witness.isActive && standby.hasConfirmation && !wasNeededRecently:
 			witness.setActive(false)
 		case witness.isFullWitness():
-		case standby.backfill.GetOptionalCopy() != nil: // Its node may still evict it.
+		case o.isWitnessNeededForEviction():
+		case o.hasOnlyComparedCopy():
 		case witness.isAwaitedForRepair():
 		case witness.peer.name == o.appliedRecord.GetReferenceCopy().GetNode():
-		case !witness.isActive && witness.end > 0 && standby.getCompleteEnd() >= witness.end && now-witness.releaseTime > flow.StallTimeout:
-			witness.releaseTime = now
-			witness.sendCommand(&wire.StreamCommand{ReleaseThrough: uint64(standby.getCompleteEnd())})
+		case !witness.isActive && witness.end > 0 && now-witness.releaseTime > flow.StallTimeout:
+			o.releaseWitness(now)
 		}
 		o.requestWitnessBackfill(now)
 	}

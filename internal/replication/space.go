@@ -83,7 +83,8 @@ func (o *owner) findFollowerSpace(w *write, now time.Duration) store.SpaceState 
 	if dataBytes == 0 {
 		return store.SpaceAvailable
 	}
-	if o.mustLeaveSpaceShare(now) || o.mustAwaitFreedVersions(now) || o.standby.mustStoreMissedLog(now) {
+	if o.mustLeaveSpaceShare(now) || o.mustAwaitFreedVersions(now) || o.standby.mustStoreMissedLog(now) ||
+		o.mustLimitSecondLog(w, now) {
 		return store.SpaceThrottled
 	}
 	for _, s := range [...]*stream{o.standby, o.witness} {

@@ -20,6 +20,7 @@ type classSpace struct {
 	// isBackfillPaused means that updateBackfillSpace last returned 0 for the class.
 	isBackfillPaused [capacity.ClassCount]bool
 	optionalCopies
+	transient         transientSpace
 	witnessLogs       witnessLogs
 	witnessEviction   witnessEviction
 	withdrawal        releasePeriod
@@ -28,6 +29,7 @@ type classSpace struct {
 
 func (e *Engine) updateSpaceState() {
 	e.measureClasses()
+	e.measureTransientBytes()
 	e.measureWitnessLogs()
 	e.updateWitnessEviction()
 	e.startEviction()
@@ -187,6 +189,9 @@ func (g *group) canStoreRecord(record *store.Record) bool {
 		return !record.HasZeroedBlocks() || e.store.IsWithinHardLimit()
 	case record.Sequence <= g.inbound.overdueThrough:
 		return e.store.CanFit(dataBytes) || e.store.CanFitInSpareFiles(dataBytes)
+	case g.isStandby() && record.Sequence > g.inbound.requiredThrough && e.isShortageTransient():
+		// A refusal would move the record to a witness beside it.
+		return e.canStoreOverwrite(dataBytes)
 	case g.isStandby() && record.Sequence > g.inbound.requiredThrough:
 		return dataBytes <= e.getUnclaimedBytes(capacity.ClassStandby)
 	}
@@ -208,6 +213,10 @@ func (g *group) mustKeepLastRangeEmpty() bool {
 // not fit would repeat.
 func (e *Engine) updateBackfillSpace(class capacity.Class) uint64 {
 	freeBytes, isPaused := e.allocator.GetWritableBytes(class), &e.classSpace.isBackfillPaused[class]
+	if class == capacity.ClassStandby && e.isShortageTransient() {
+		// The transient bytes of two nodes can be logs that each holds for the other's catch-ups.
+		freeBytes = max(freeBytes, e.getUnclaimedBytes(capacity.ClassAdmittedLog))
+	}
 	*isPaused = freeBytes == 0 || e.store.GetSpaceState() == store.SpaceFull || *isPaused && freeBytes < transfer.BackfillCommitBytes
 	if *isPaused {
 		return 0

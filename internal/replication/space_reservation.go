@@ -16,7 +16,7 @@ func (g *group) getCopyClass() capacity.Class {
 	switch holes := g.metadata.Holes; {
 	case g.mirror != nil:
 		return g.getMirrorClass()
-	case g.metadata.OptionalCopy != nil, len(holes) > 0 && holes[0].Start == 0,
+	case len(holes) > 0 && holes[0].Start == 0,
 		g.membership.GetLoadRole() == wire.Role_ROLE_WITNESS && !g.transfer.IsWitnessShrinking():
 		if g.membership.GetIsFullWitness() && g.hasCompleteStandby() {
 			return capacity.ClassFurtherCopy
@@ -57,9 +57,9 @@ func (e *Engine) freeOverwrittenBlocks(task *eventloop.Task, isNeeded func() boo
 }
 
 // isRemoteCopyPaused reports whether the node lacks the space for a group's first remote copy, and
-// does not merely build one after another.
+// does not merely build one after another, or wait for transient bytes.
 func (e *Engine) isRemoteCopyPaused() bool {
 	const class = capacity.ClassRemoteCopy
-	return e.updateBackfillSpace(class) == 0 ||
-		!e.allocator.HasReservation(class) && e.transfers.IsAwaitingReservation(class)
+	isAwaitingReservation := !e.allocator.HasReservation(class) && e.transfers.IsAwaitingReservation(class)
+	return (e.updateBackfillSpace(class) == 0 || isAwaitingReservation) && !e.isShortageTransient()
 }

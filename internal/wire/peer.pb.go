@@ -1327,8 +1327,10 @@ type StreamCommand struct {
 	GroupId uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	Epoch   uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Start   *StreamStart           `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
-	// The standby holds (0, release_through], so a witness that ends at or below it drops its data.
+	// The standby holds (release_after, release_through], so a witness that holds no more drops its data.
 	ReleaseThrough uint64 `protobuf:"varint,4,opt,name=release_through,json=releaseThrough,proto3" json:"release_through,omitempty"`
+	// It is 0 unless the witness is in the standby's region, which needs format version 4.
+	ReleaseAfter uint64 `protobuf:"varint,7,opt,name=release_after,json=releaseAfter,proto3" json:"release_after,omitempty"`
 	// Keep the state at this sequence for a digest.
 	PinSequence *uint64 `protobuf:"varint,5,opt,name=pin_sequence,json=pinSequence,proto3,oneof" json:"pin_sequence,omitempty"`
 	// The standby's digest differed: it discards its replica and is backfilled.
@@ -1397,6 +1399,13 @@ func (x *StreamCommand) GetStart() *StreamStart {
 func (x *StreamCommand) GetReleaseThrough() uint64 {
 	if x != nil {
 		return x.ReleaseThrough
+	}
+	return 0
+}
+
+func (x *StreamCommand) GetReleaseAfter() uint64 {
+	if x != nil {
+		return x.ReleaseAfter
 	}
 	return 0
 }
@@ -2446,6 +2455,8 @@ type RelayProgress struct {
 	ReceivedBytes uint64 `protobuf:"varint,4,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
 	// The standby depends on the witness's ranges, and is able to fetch them.
 	IsRelayed bool `protobuf:"varint,5,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
+	// The standby has a copy, and holds the offer or has space for it. The witness will then be released.
+	IsCatchingUp bool `protobuf:"varint,6,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
 	// The standby has a corrupt block of which the witness may have a good copy.
 	IsWitnessAwaited bool `protobuf:"varint,90,opt,name=is_witness_awaited,json=isWitnessAwaited,proto3" json:"is_witness_awaited,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -2513,6 +2524,13 @@ func (x *RelayProgress) GetReceivedBytes() uint64 {
 func (x *RelayProgress) GetIsRelayed() bool {
 	if x != nil {
 		return x.IsRelayed
+	}
+	return false
+}
+
+func (x *RelayProgress) GetIsCatchingUp() bool {
+	if x != nil {
+		return x.IsCatchingUp
 	}
 	return false
 }
@@ -2843,12 +2861,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x0foverdue_through\x18\x14 \x01(\x04R\x0eoverdueThrough\x12!\n" +
 	"\tconfirmed\x18Z \x01(\x04H\x00R\tconfirmed\x88\x01\x01B\f\n" +
 	"\n" +
-	"_confirmed\"\xfd\x03\n" +
+	"_confirmed\"\xa2\x04\n" +
 	"\rStreamCommand\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
 	"\x05start\x18\x03 \x01(\v2\x1a.epochvol.wire.StreamStartR\x05start\x12'\n" +
-	"\x0frelease_through\x18\x04 \x01(\x04R\x0ereleaseThrough\x12&\n" +
+	"\x0frelease_through\x18\x04 \x01(\x04R\x0ereleaseThrough\x12#\n" +
+	"\rrelease_after\x18\a \x01(\x04R\freleaseAfter\x12&\n" +
 	"\fpin_sequence\x18\x05 \x01(\x04H\x00R\vpinSequence\x88\x01\x01\x12\x19\n" +
 	"\bis_reset\x18\x06 \x01(\bR\aisReset\x122\n" +
 	"\x06record\x18\x14 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12C\n" +
@@ -2954,14 +2973,15 @@ const file_peer_proto_rawDesc = "" +
 	"\x0erecord_version\x18\x90\x03 \x01(\x04R\rrecordVersionJ\x04\b\x0f\x10\x10\"m\n" +
 	"\vRelayReport\x124\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1c.epochvol.wire.RelayProgressR\x06groups\x12(\n" +
-	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xdb\x01\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\x81\x02\n" +
 	"\rRelayProgress\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
 	"\fcomplete_end\x18\x03 \x01(\x04R\vcompleteEnd\x12%\n" +
 	"\x0ereceived_bytes\x18\x04 \x01(\x04R\rreceivedBytes\x12\x1d\n" +
 	"\n" +
-	"is_relayed\x18\x05 \x01(\bR\tisRelayed\x12,\n" +
+	"is_relayed\x18\x05 \x01(\bR\tisRelayed\x12$\n" +
+	"\x0eis_catching_up\x18\x06 \x01(\bR\fisCatchingUp\x12,\n" +
 	"\x12is_witness_awaited\x18Z \x01(\bR\x10isWitnessAwaited\"\xb2\x01\n" +
 	"\vRelayStatus\x123\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1b.epochvol.wire.RelayedGroupR\x06groups\x12#\n" +

@@ -6,9 +6,6 @@ import (
 	"regexp"
 	"strconv"
 	"testing"
-	"time"
-
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // readDocumentedCapacityFactor returns a region's capacity divided by all written data, from docs/fleet.md.
@@ -39,40 +36,23 @@ func TestRegionLossAtTheDocumentedDiskSize(t *testing.T) {
 			}
 		}
 	}
-	requireSuccess(t, c.checkWritesSucceed(chunkCount, "before the loss"))
+	writeEveryVolume := func(phase string) {
+		if failedCount := c.writeVolumes(chunkCount); failedCount > 0 {
+			t.Fatalf("%d writes failed %s:\n%s", failedCount, phase, c.runCommand("node", "list"))
+		}
+	}
+	writeEveryVolume("before the loss")
 	c.waitForVolumes("a complete standby", hasCompleteStandby)
 
 	c.runLocal("kill", "east")
 	c.waitForVolumes("an owner outside east", func(v *volume) bool { return v.GetRegion() != "east" && v.GetIsServing() })
-	knownissue.PermitFailure(t, "The documented disk size can be too small after a region's loss",
-		c.checkRebuildUnderOverwrites(chunkCount))
+	writeEveryVolume("after the failover")
+	hasRemoteCopy := func(v *volume) bool { return hasCompleteStandby(v) && v.GetStandbyRegion() != "east" }
+	c.waitForVolumes("full copies in both remaining regions", hasRemoteCopy)
+	writeEveryVolume("after the rebuild")
+	c.waitForVolumes("full copies in both remaining regions", hasRemoteCopy)
+	c.verifyVolumes()
 	for _, v := range c.listVolumes() {
 		c.expectChunks(v.Name, chunkCount)
 	}
-}
-
-func (c *testCluster) checkWritesSucceed(chunkCount int, phase string) error {
-	if failedCount := c.writeVolumes(chunkCount); failedCount > 0 {
-		return fmt.Errorf("%d writes failed %s:\n%s", failedCount, phase, c.runCommand("node", "list"))
-	}
-	return nil
-}
-
-// checkRebuildUnderOverwrites returns an error if a write is refused, or a copy outside east stays incomplete.
-func (c *testCluster) checkRebuildUnderOverwrites(chunkCount int) error {
-	hasRemoteCopy := func(v *volume) bool { return hasCompleteStandby(v) && v.GetStandbyRegion() != "east" }
-	for _, phase := range []string{"after the failover", "after the rebuild"} {
-		if err := c.checkWritesSucceed(chunkCount, phase); err != nil {
-			return err
-		}
-		deadline := time.Now().Add(defaultTimeout)
-		for err := c.checkVolumes(hasRemoteCopy); err != nil; err = c.checkVolumes(hasRemoteCopy) {
-			if time.Now().After(deadline) {
-				return fmt.Errorf("a volume lacks its remote copy %s: %w", phase, err)
-			}
-			time.Sleep(pollInterval)
-		}
-	}
-	c.verifyVolumes()
-	return nil
 }

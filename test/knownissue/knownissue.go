@@ -14,11 +14,3 @@ func ExpectFailure(t testing.TB, title string, checkError error) {
 	}
 	t.Logf("expected failure, known issue %q: %v", title, checkError)
 }
-
-// PermitFailure is ExpectFailure for a bug that depends on timing, so that a run may not show it.
-func PermitFailure(t testing.TB, title string, checkError error) {
-	t.Helper()
-	if checkError != nil {
-		ExpectFailure(t, title, checkError)
-	}
-}

@@ -54,11 +54,11 @@
   rule: The witness drops only what the standby has reported complete and durable
   test: TestSeeds
   edits:
-    - file: internal/replication/routing.go
-      old: "standby.getCompleteEnd() >= witness.end && "
-      new: ""
-    - file: internal/replication/routing.go
-      old: "ReleaseThrough: uint64(standby.getCompleteEnd())"
+    - file: internal/replication/witness_release.go
+      old: "isRedundant := store.Sequence(held.End) >= witness.end && containsRanges(held, witness.listRanges())"
+      new: "isRedundant := store.Sequence(held.End) >= 0"
+    - file: internal/replication/witness_release.go
+      old: "ReleaseThrough: held.End"
       new: "ReleaseThrough: uint64(witness.end)"
 - name: retire-while-counted
   rule: The owner has stopped counting a follower before the record retires it
@@ -1684,9 +1684,9 @@
   rule: A witness at its limit gets no log that the standby confirms
   test: TestWitnessLeavesSpaceDuringFirstCopy
   edits:
-    - file: internal/replication/routing.go
-      old: " && !witness.peer.isWitnessFull()"
-      new: ""
+    - file: internal/replication/witness_release.go
+      old: "standby.isComplete() || witness.peer.isWitnessFull()"
+      new: "standby.isComplete() || witness == nil"
 - name: witness-without-minimum
   rule: A witness may take a minimum of a node that other data has filled
   test: TestWitnessOnNodeFullOfOtherDataCoversAnOutage
@@ -2070,7 +2070,7 @@
   test: TestFormerStandbyIsKeptWhileTheCopyCanBeEvicted
   edits:
     - file: internal/replication/routing.go
-      old: "case standby.backfill.GetOptionalCopy() != nil:"
+      old: "case o.isWitnessNeededForEviction():"
       new: "case false:"
 - name: former-standby-dropped
   rule: The record keeps its retired followers while a copy is optional
@@ -3295,13 +3295,57 @@
     - file: internal/coordinator/placement/capacity.go
       old: " || b.canCompleteLog(n, record)"
       new: ""
+- name: witness-released-beside-a-hole
+  rule: A witness is released only if one range of the standby has all of its ranges
+  test: TestRegionLossAtTheDocumentedSize
+  edits:
+    - file: internal/replication/witness_release.go
+      old: " && containsRanges(held, witness.listRanges())"
+      new: ""
+    - file: internal/replication/witness_release.go
+      old: "ReleaseAfter: held.Start, "
+      new: ""
+- name: eviction-drops-released-log
+  rule: An optional copy keeps the log of the witness that it releases
+  test: TestStandbyIsRebuiltOnTheSparesNode
+  edits:
+    - file: internal/replication/eviction.go
+      old: "\t\tg.metadata.OptionalCopy = &wire.OptionalCopy{End: start}\n"
+      new: ""
+    - file: internal/replication/routing.go
+      old: "case o.isWitnessNeededForEviction():"
+      new: "case false:"
+- name: transient-bytes-count-as-settled
+  rule: Overwritten versions and redundant logs cause no refusal, eviction or move
+  test: TestWriteWaitsForOverwrittenBlocksOnItsWitness
+  edits:
+    - file: internal/replication/transient_space.go
+      old: "\treturn liveBytes - min(liveBytes, s.transientBytes)"
+      new: "\treturn liveBytes"
+- name: every-witness-leaves-a-short-node
+  rule: A witness moves only to a node that can hold its whole log
+  test: TestRegionLossAtTheDocumentedSize
+  edits:
+    - file: internal/coordinator/placement/witness_logs.go
+      old: "isPairTooSmall && b.getFill"
+      new: "(isPairTooSmall || true) && b.getFill"
+    - file: internal/coordinator/placement/witness_logs.go
+      old: "return isEarly && b.getPlannedBytes(from) > limitBytes && b.canStoreAllLogs(to, record)"
+      new: "return isEarly && b.getPlannedBytes(from) > 0.8*limitBytes"
+- name: handover-takes-the-space-of-logs
+  rule: A slow owner's volumes do not take the space that witnesses' logs need
+  test: TestSlowOwnerLeavesTheSpaceOfALog
+  edits:
+    - file: internal/coordinator/placement/witness_logs.go
+      old: "return b.sumAwaitedBytes(n) == 0 && "
+      new: "return true || "
 - name: rebuilt-standby-evicted-early
   rule: A rebuilt standby stays while no write fails because of it
   test: TestOverwritesSucceedOnNearlyFullRebuiltStandby
   edits:
     - file: internal/replication/eviction.go
-      old: "limit = capacity.FollowerLimit"
-      new: "limit = capacity.LastResortLimit"
+      old: "isWithinLimit(sizeBytes, capacity.FollowerLimit)"
+      new: "isWithinLimit(sizeBytes, capacity.LastResortLimit)"
 - name: marginal-mirror-copy-rebuilt
   rule: A node that has dropped a mirror's copy starts new ones below a lower limit
   test: TestMarginalMirrorCopyIsNotRebuiltAfterItsEviction

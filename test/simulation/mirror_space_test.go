@@ -15,6 +15,9 @@ import (
 // realSizePercent is the part of the usable bytes that exceeds 70% of the capacity.
 const realSizePercent = 70*100/capacity.Usable + 1
 
+// exactFillerVolume differs from the volume of fillNode, so that one filler overwrites no block of the other.
+const exactFillerVolume = 2
+
 // fillNodeExactly fills percent of the store of n, and exceeds that by a few blocks at most.
 func (c *scenario) fillNodeExactly(n *node, percent capacity.Percent) {
 	c.fillNode(n, 0) // The end of this fault deletes the filler.
@@ -26,7 +29,7 @@ func (c *scenario) fillNodeExactly(n *node, percent capacity.Percent) {
 		for range min(missingBlockCount/2+4, 64) {
 			end := getReplicaEnd(s.GetReplica(fillerGroup))
 			s.AppendRecord(fillerGroup, &store.Record{
-				Sequence: store.Sequence(end + 1), Kind: store.KindWrite, Volume: 1,
+				Sequence: store.Sequence(end + 1), Kind: store.KindWrite, Volume: exactFillerVolume,
 				Offset: end * store.BlockSizeBytes, Length: store.BlockSizeBytes,
 				Data: data, Checksums: store.ComputeBlockChecksums(data),
 			})
@@ -168,7 +171,7 @@ func (c *scenario) trimFillerBelow(n *node, offset uint64, percent capacity.Perc
 	excessBytes := s.GetUsage().LiveBytes - (2*percent-1).GetBytes(s.GetUsableBytes())/2
 	sequence := store.Sequence(getReplicaEnd(s.GetReplica(fillerGroup)) + 1)
 	s.AppendRecord(fillerGroup, &store.Record{
-		Sequence: sequence, Kind: store.KindZero, Volume: 1,
+		Sequence: sequence, Kind: store.KindZero, Volume: exactFillerVolume,
 		Offset: offset, Length: excessBytes - excessBytes%store.BlockSizeBytes,
 	})
 	s.SetHorizon(fillerGroup, sequence)

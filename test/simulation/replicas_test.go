@@ -92,6 +92,7 @@ func (i *instance) observeProgress(e *epochModel, confirmation *wire.Confirmatio
 	}
 	e.followers[number] = followerProgress{
 		instance: i, end: end, completeEnd: max(progress.completeEnd, bounds[1]), wasComplete: progress.wasComplete || len(bounds) == 2,
+		rangeBounds: slices.Clone(bounds),
 	}
 }
 
@@ -102,11 +103,30 @@ func (i *instance) checkRetention(e *epochModel, number, end uint64) {
 		return
 	}
 	for other, progress := range e.followers {
-		if other != number && progress.completeEnd >= confirmedEnd {
+		if other == number {
+			continue
+		}
+		// Within one region, an incomplete follower may hold the dropped ranges instead.
+		isSameRegion := progress.instance.node.region == i.node.region
+		if progress.completeEnd >= confirmedEnd || isSameRegion && progress.holdsRanges(e.followers[number].rangeBounds) {
 			return
 		}
 	}
 	i.simulation.reportFailure("node %s has dropped sequences (%d, %d] of %s, and no other follower is complete through them", i.name, end, confirmedEnd, e)
+}
+
+// holdsRanges reports whether one range of the follower contains every range of bounds that is not empty.
+func (p followerProgress) holdsRanges(bounds []uint64) bool {
+	start, end := bounds[0], bounds[len(bounds)-1]
+	if start == bounds[1] && len(bounds) > 2 {
+		start = bounds[2]
+	}
+	for held := range slices.Chunk(p.rangeBounds, 2) {
+		if held[0] <= start && end <= held[1] {
+			return true
+		}
+	}
+	return false
 }
 
 // filterReadError drops an error that an injected bit flip explains.

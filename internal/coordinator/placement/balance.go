@@ -88,7 +88,7 @@ func (s *departureSearch) relieveNode(n *candidate) {
 	}
 	n.excessSearchNumber = cmp.Or(n.excessSearchNumber, s.fleet.balance.searchNumber)
 	urgentFill := capacity.EvictionLimit.GetFraction()
-	remainingBytes := max(int64(n.Status.LiveBytes)-n.releasingBytes, n.getAssignedBytes())
+	remainingBytes := max(n.getSettledBytes()-n.releasingBytes, n.getAssignedBytes())
 	limitBytes := int64(min(limit, urgentFill) * n.getCapacity())
 	isRelieved := func(sum Load) bool {
 		return remainingBytes-sum.DataBytes <= limitBytes ||

@@ -84,6 +84,7 @@ type candidate struct {
 	chosenLoads [RoleCount]Load
 	// incomingBytes caches sumIncomingBytes.
 	incomingBytes *int64
+	witnessMoves
 	// leavingOwnerCount caches countLeavingOwners.
 	leavingOwnerCount *int64
 	// spreadCount is the number of clones that the batch moves from the node.

@@ -11,11 +11,17 @@ import (
 // getCapacity returns the node's usable bytes, and at least 1.
 func (n *candidate) getCapacity() float64 { return float64(max(n.Status.GetCapacityBytes(), 1)) }
 
+// getSettledBytes returns the node's live bytes without those that it is about to free.
+func (n *candidate) getSettledBytes() int64 {
+	return int64(n.Status.GetLiveBytes()) - int64(n.Status.GetTransientBytes())
+}
+
 // ReserveChoices makes later batches count the copies of this one, while it is being committed.
 // A factor of 1 adds them, and one of -1 removes them.
 func (b *Batch) ReserveChoices(factor int64) {
 	for _, n := range b.candidates {
 		n.reservedBytes += factor * n.chosenLoads[wire.Role_ROLE_STANDBY].DataBytes
+		n.reservedWitnessBytes += factor * n.movedBytes
 	}
 }
 
@@ -34,7 +40,7 @@ func (b *Batch) computeFillLimit(region string) float64 {
 // with a copy of the group of added unless that is nil.
 func (b *Batch) getFill(n *candidate, added *wire.GroupRecord) float64 {
 	// The live bytes include what no record assigns to n, such as a witness's log.
-	liveBytes := int64(n.Status.GetLiveBytes())
+	liveBytes := n.getSettledBytes()
 	if added != nil {
 		// The incoming bytes are too high until a standby's first confirmation,
 		// so they may delay a copy but move no replica.
@@ -87,14 +93,17 @@ func (b *Batch) canCompleteLog(n *candidate, record *wire.GroupRecord) bool {
 		return false
 	}
 	logBytes, addedBytes := int64(n.Status.GetWitnessLogBytes()), b.fleet.GetGroupLoad(record.Id).DataBytes
-	resultBytes := max(int64(n.Status.GetLiveBytes())-logBytes, n.getAssignedBytes()) + n.getChosenBytes() + addedBytes
+	resultBytes := n.getBytesWithoutLogs() + addedBytes
 	mayHoldHalf := logBytes >= addedBytes/2
 	hasSpareSpace := func(listed *node) bool {
 		other := b.candidates[listed.record.Name]
 		return other.IsAvailable && b.getFill(other, record) <= capacity.FurtherCopyLimit.GetFraction()
 	}
-	return mayHoldHalf && float64(resultBytes)/n.getCapacity() <= capacity.RefusalLimit.GetFraction() &&
-		!slices.ContainsFunc(b.fleet.regionNodes[n.record.Region], hasSpareSpace)
+	limit := capacity.RefusalLimit
+	if slices.ContainsFunc(b.fleet.regionNodes[n.record.Region], hasSpareSpace) {
+		limit = capacity.FurtherCopyLimit
+	}
+	return mayHoldHalf && float64(resultBytes)/n.getCapacity() <= limit.GetFraction()
 }
 
 // getChosenBytes returns the copies of this batch, and of those that are being committed.

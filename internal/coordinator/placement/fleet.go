@@ -51,6 +51,8 @@ type node struct {
 	groups map[uint64]*group
 	// reservedBytes is the size of the copies whose assignment to the node is being committed.
 	reservedBytes int64
+	// reservedWitnessBytes is the same for witnessMoves.movedBytes.
+	reservedWitnessBytes int64
 	departures
 	saturation saturation
 }

@@ -131,7 +131,7 @@ func (s *hotNodeSearch) relieveNode(n *candidate, getLimit func(*candidate) floa
 			isLimited = true
 			continue
 		}
-		if !s.isWithinFillLimit(s.candidates[mirror], request) {
+		if !s.isWithinFillLimit(s.candidates[mirror], request) || !s.leavesLogSpace(s.candidates[mirror], g.record) {
 			continue
 		}
 		s.traffic[name] -= s.getTraffic(g)

@@ -96,9 +96,12 @@ func (m *loadMeter) applyMeasurement(measurement *wire.GroupLoad, searchNumber u
 		return int64(math.Floor(rateError * interval.Seconds() / m.measuredTime.Seconds()))
 	}
 	m.readBytesPerSecond += computeRateChange(measurement.ReadBytes-previous.ReadBytes, m.readBytesPerSecond)
+	// Writes in flight may be overwrites, so they count as growth only once they are in the index.
+	dataBytes := int64(measurement.DataBytes)
+	dataBytes = min(dataBytes, max(dataBytes-int64(measurement.TailBytes), m.load.DataBytes))
 	change := Load{
 		MeasuredCount:       1 - m.load.MeasuredCount,
-		DataBytes:           int64(measurement.DataBytes) - m.load.DataBytes,
+		DataBytes:           dataBytes - m.load.DataBytes,
 		WriteBytesPerSecond: computeRateChange(measurement.LogBytes-previous.LogBytes, m.load.WriteBytesPerSecond),
 	}
 	m.load = m.load.AddLoad(change)

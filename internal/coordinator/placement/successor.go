@@ -8,11 +8,15 @@ import (
 
 // FindSuccessor returns the node that could replace the owner of record within its region, or "".
 // The node stays within its region's fill limit, or, if isRequired, within capacity.CopyLimit.
+// Only a drain may take the space that the logs of the node's witnesses can come to need.
 func (b *Batch) FindSuccessor(record *wire.GroupRecord, isRequired bool) string {
 	request := Request{Record: record, Owner: record.Owner.Node, Region: record.Owner.Region, Role: RoleOwner}
-	isSpare := func(n *candidate) bool { return b.isWithinFillLimit(n, request) }
+	leavesLogSpace := func(n *candidate) bool {
+		return b.candidates[request.Owner].record.IsDraining || b.leavesLogSpace(n, record)
+	}
+	isSpare := func(n *candidate) bool { return b.isWithinFillLimit(n, request) && leavesLogSpace(n) }
 	hasRoom := func(n *candidate) bool {
-		return isSpare(n) || isRequired && b.CanStoreCopy(n.record.Name, record)
+		return isSpare(n) || isRequired && b.CanStoreCopy(n.record.Name, record) && leavesLogSpace(n)
 	}
 	hasCopy := func(n *candidate) bool { return record.FindFollower(n.record.Name).GetHoldsCopy() && hasRoom(n) }
 	if name := b.findPresentMirror(record, hasCopy); name != "" {

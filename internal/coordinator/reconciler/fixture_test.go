@@ -232,6 +232,10 @@ func (f *fixture) CanStoreCopy(name string, _ replicaset.Role) bool {
 	return !f.lacksSpace[name] && f.nodes[name].isUp() && !f.nodes[name].IsLeaving
 }
 
+func (f *fixture) ShouldMoveWitness(witnessName, spareName string) bool {
+	return f.lacksSpace[witnessName] && !f.lacksSpace[spareName]
+}
+
 func (f *fixture) ListActiveRegions() []string {
 	return slices.DeleteFunc(slices.Clone(f.remoteRegions), func(region string) bool {
 		return f.nodes[region+"-1"].RegionState != RegionActive

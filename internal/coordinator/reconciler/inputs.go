@@ -207,4 +207,7 @@ type ClusterView interface {
 	CanMirror(name string) bool
 	// CanStoreCopy reports whether the node may start a full copy in role.
 	CanStoreCopy(name string, role replicaset.Role) bool
+	// ShouldMoveWitness reports whether the log for an absent standby lacks space on the witness's
+	// node, and has it on the spare's.
+	ShouldMoveWitness(witnessName, spareName string) bool
 }

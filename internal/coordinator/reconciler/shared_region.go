@@ -20,8 +20,30 @@ func (p *planner) isOnlyRemoteRegion(region string) bool {
 // canAddStandbyBeside reports whether a new standby may start in the region of witness.
 func (p *planner) canAddStandbyBeside(witness *replicaset.Assignment) bool {
 	region := witness.Region
+	if p.findStandbyInFailedRegion() != nil && !p.getNode(witness).IsFull {
+		return false // chooseStandbyInWitnessRegion prefers the witness's node, which has a part of the copy.
+	}
 	return p.isOnlyRemoteRegion(region) && !p.isAwaitingNewStore(region) && p.cluster.FindCopyNode(region) != "" &&
 		!p.hasOtherRemoteNode(region)
+}
+
+// findStandbyInFailedRegion returns the uncounted standby whose copy is in a failed region, or nil.
+func (p *planner) findStandbyInFailedRegion() *replicaset.Replica {
+	return p.Replicas.FindLast(func(r *replicaset.Replica) bool {
+		hasCopy := r.Role == replicaset.Standby && r.Content == replicaset.Full && r.Status == replicaset.Retired
+		return hasCopy && p.cluster.GetNode(r.Node).RegionState == RegionFailed && p.isUnreachable(r)
+	})
+}
+
+// chooseCopyNodeBeside is chooseCopyNode for the region of witness. The placement omits the spare's
+// node, which has a replica.
+func (p *planner) chooseCopyNodeBeside(witness Node) string {
+	spare := p.getCountedNode(replicaset.Spare)
+	isSpareUsable := spare.Region == witness.Region && spare.Node != witness.Node && spare.canResumeCopy()
+	if isSpareUsable && p.IsMeasured && p.cluster.CanStoreCopy(spare.Node, replicaset.Standby) {
+		return spare.Node
+	}
+	return p.chooseCopyNode(witness.Region, witness.Node)
 }
 
 // hasOtherRemoteNode reports whether a remote region other than region has an available node.
@@ -84,10 +106,7 @@ func (p *planner) findSpareToPromote(witness *replicaset.Replica) *replicaset.Re
 		return spare
 	}
 	node, spareNode := p.cluster.GetNode(witness.Node), p.cluster.GetNode(spare.Node)
-	// A witness refuses new data before its node counts as full. Its copy would not follow the role.
-	isShortOfSpace := node.IsFull || node.IsCopyPaused && witness.Content != replicaset.Full
-	hasMoreSpace := isShortOfSpace && !spareNode.IsCopyPaused && !spareNode.IsFull
-	isSpareBetter := !spareNode.IsLeaving && (node.IsLeaving || hasMoreSpace)
+	isSpareBetter := !spareNode.IsLeaving && (node.IsLeaving || p.cluster.ShouldMoveWitness(witness.Node, spare.Node))
 	if spareNode.isUp() && (node.isSilent() || isSpareBetter) {
 		return spare
 	}

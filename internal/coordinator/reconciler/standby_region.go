@@ -33,6 +33,13 @@ func (p *planner) exchangeRoles(t remoteTarget, standby *replicaset.Assignment) 
 	if t.standby.Holder != nil {
 		exchanged.witness.Holder = p.createAssignment(t.standby.Holder.Node, replicaset.Witness)
 	}
+	// The witness has the writes that the former standby missed. Only as a counted replica is it
+	// released beside an optional copy.
+	witness := t.witness.Holder
+	if witness != nil && witness.Region == standby.Region && witness.Node != standby.Node &&
+		p.isOnlyRemoteRegion(standby.Region) {
+		exchanged.witness.Holder = witness
+	}
 	return exchanged
 }
 
@@ -40,6 +47,9 @@ func (p *planner) exchangeRoles(t remoteTarget, standby *replicaset.Assignment) 
 func (p *planner) restoreStandby(t remoteTarget, former *replicaset.Replica) remoteTarget {
 	if former.Status != replicaset.Retired && t.witness.findAssignment(former.Node) == nil {
 		return t
+	}
+	if former == p.findStandbyInFailedRegion() { // As a counted replica it would block a takeover.
+		return remoteTarget{witness: Slot{Holder: p.createAssignment(t.standby.Holder.Node, replicaset.Witness)}}
 	}
 	return p.exchangeRoles(t, p.createAssignment(former.Node, replicaset.Standby))
 }
@@ -106,10 +116,13 @@ func (p *planner) chooseStandbyInWitnessRegion(t remoteTarget) *replicaset.Assig
 	name := node.Node
 	canHoldCopy := witness.Progress.IsComplete || p.IsMeasured && p.cluster.CanStoreCopy(name, replicaset.Standby)
 	if !canHoldCopy {
-		name = p.chooseCopyNode(node.Region, node.Node)
+		name = p.chooseCopyNodeBeside(node)
 	}
 	destination := p.createAssignment(name, replicaset.Standby)
 	former := p.findReplica(t.standby.Holder)
+	if former == nil {
+		former = p.findStandbyInFailedRegion()
+	}
 	if name != "" && isOverdue && p.IsDegraded && p.isUnreachable(former) {
 		destination.ReplacedNode = former.Node
 	}

@@ -58,6 +58,8 @@ type groupBackfill struct {
 	// isAwaitingReservation means that ReserveCopySpace last returned false.
 	isAwaitingReservation bool
 	nextEstimateTime      time.Duration
+	// areHolesEmpty means that the last estimate found no data, so that a scan needs no space.
+	areHolesEmpty bool
 	// isShrinking means that the unpinned replica holds more than the owner's, so its trims free space.
 	isShrinking bool
 }
@@ -203,7 +205,10 @@ func (g *Group) canStartBackfill(now time.Duration) bool {
 // findUnscannedHole returns nil unless the owner's stream is flowing, since a scan needs the owner, and the store has space.
 func (g *Group) findUnscannedHole() *wire.Hole {
 	index := slices.IndexFunc(g.getHoles(), func(hole *wire.Hole) bool { return !hole.IsScanned })
-	if index < 0 || !g.replica.GetState().IsReceivingLog || g.replica.GetMaxPieceBytes() == 0 || g.mustLeaveSpace() {
+	if index < 0 || !g.replica.GetState().IsReceivingLog {
+		return nil
+	}
+	if !g.backfill.areHolesEmpty && (g.replica.GetMaxPieceBytes() == 0 || g.mustLeaveSpace()) {
 		return nil
 	}
 	if g.getRecord().FindFollower(g.manager.options.NodeName).GetAwaitedNode() != "" {
@@ -220,7 +225,7 @@ func (g *Group) runBackfill(task *eventloop.Task) {
 	g.backfill.isRunning, g.backfill.runStartTime = true, m.getTime()
 	initialBytes := g.backfill.totalBytes
 	defer func() {
-		g.backfill.isRunning = false
+		g.backfill.isRunning, g.backfill.areHolesEmpty = false, false
 		g.backfill.runDuration += m.getTime() - g.backfill.runStartTime
 		if g.backfill.totalBytes > initialBytes && g.getRemainingBytes() > 0 {
 			g.replica.ScheduleConfirmation() // The last one described a running backfill.

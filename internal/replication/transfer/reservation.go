@@ -12,7 +12,7 @@ import (
 // source's estimate, which the first reply brings. An unpinned replica and a witness reserve what they
 // have measured. Any other catch-up reserves nothing, since it mostly replaces older versions.
 
-// estimateInterval separates the estimates of a first copy that waits for its reservation.
+// estimateInterval separates the estimates of a first copy that waits for space.
 const estimateInterval = 10 * time.Second
 
 // ReserveCopySpace reports whether the replica has a reservation for the rest of a first copy, or needs none.
@@ -46,14 +46,17 @@ func (m *Manager) IsAwaitingReservation(class capacity.Class) bool {
 }
 
 func (g *Group) needsNewEstimate() bool {
-	b := &g.backfill
-	return b.isAwaitingReservation && b.nextEstimateTime <= g.manager.getTime() && g.replica.GetState().IsReceivingLog
+	b, holes, state := &g.backfill, g.getHoles(), g.replica.GetState()
+	isEvicted := g.replica.GetMetadata().OptionalCopy.GetIsEvicted()
+	isPaused := b.isOutOfSpace && state.IsStandby && !isEvicted && len(holes) > 0 && holes[0].Start == 0
+	return (b.isAwaitingReservation || isPaused) && b.nextEstimateTime <= g.manager.getTime() && state.IsReceivingLog
 }
 
 // renewEstimate lowers the size of a waiting first copy. Each overwrite or trim in the live log
 // removes a block from its hole, while the log takes the space that the copy waits for.
 func (g *Group) renewEstimate(task *eventloop.Task) error {
 	g.backfill.nextEstimateTime = g.manager.getTime() + estimateInterval
+	var totalBytes int64
 	for _, hole := range g.getHoles() {
 		sequences := store.Range{Start: store.Sequence(hole.Start), End: store.Sequence(hole.End)}
 		holeBytes, err := g.estimateTransferBytes(task, []fetchSpan{{node: g.getRecord().Owner.Node, sequences: sequences}})
@@ -61,7 +64,9 @@ func (g *Group) renewEstimate(task *eventloop.Task) error {
 			return err
 		}
 		hole.RemainingBytes = min(hole.RemainingBytes, uint64(holeBytes))
+		totalBytes += holeBytes
 	}
+	g.backfill.areHolesEmpty = totalBytes == 0
 	return nil
 }
 
