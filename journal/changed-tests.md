@@ -1,6 +1,6 @@
 # Review of the tests that changed after d70e919
 
-A reviewer who wrote none of the changes compared each changed test with its released form.
+Each review compared the changed tests with their released form. It was made by a model that wrote none of those changes.
 
 | Change | Verdict |
 |---|---|
@@ -88,8 +88,6 @@ A test caught 262, and two survived. Six of the 262 were caught only by another 
 
 ## Third review: e455725 and 3c40932
 
-The reviewer wrote neither commit.
-
 | Change | As strict as before? | Repair |
 |---|---|---|
 | `TestLimitsOfTheClasses`: 85 became 87 | Yes. It follows the constant | None |
@@ -105,7 +103,7 @@ The reviewer wrote neither commit.
 
 ## Review of the peak budget's tests
 
-The reviewer then replaced the rule ([load-budget.md](load-budget.md)).
+The review then replaced the rule ([load-budget.md](load-budget.md)).
 
 | Change | Verdict |
 |---|---|
@@ -129,7 +127,7 @@ That replacement changed these tests, which nobody else has reviewed yet.
 
 ## Review of the mode for each operation (bbd2762, cbb673e)
 
-The reviewer wrote neither commit. **They are as strict as before for every history that was possible before. The check of the new
+**They are as strict as before for every history that was possible before. The check of the new
 histories had one gap, which is mended.**
 
 | Case | Verdict |
@@ -153,7 +151,7 @@ The check now includes the flushes that an epoch inherits, and that scenario fai
 
 ## Fourth review: dbbd4b7, 202114a, 027888d and 2d38ab0
 
-The reviewer wrote none of these commits. Each repair was run against the fault in the last column, and failed.
+Each repair was run against the fault in the last column, and failed.
 
 | Change | As strict as before? | Repair | Injected fault |
 |---|---|---|---|
@@ -166,8 +164,6 @@ The reviewer wrote none of these commits. Each repair was run against the fault 
 | The fixture of `TestStandbyMustStoreOnlyOverdueRecordsBeyondItsLimit` has a peer | No. The case "stalled" had unconfirmed records and no pending byte, which cannot happen | It has a pending byte and a reserve | Any pending byte exceeds the share |
 
 ## Review of overlapped collection: f3a9a0d, f79ffd7 and 1110f65
-
-The reviewer wrote none of these commits.
 
 | Change | As strict as before? | Repair |
 |---|---|---|
@@ -182,8 +178,6 @@ The reviewer wrote none of these commits.
 | The two new tests | They only add checks | None |
 
 ## Review of the load budget, exclusive attachments and event readers
-
-The reviewer wrote none of these commits.
 
 | Change | As strict as before? | Repair |
 |---|---|---|
@@ -203,13 +197,11 @@ No limit covers all addresses together: 43 full ones would use up the descriptor
 
 ## Second review of d4b0a1d
 
-The reviewer wrote none of it. **It is as strict as before.** Only the liveness phase sets `clients.isStopped`, so the fault phase still opens some connections without an attachment, and the others as a random holder.
+**It is as strict as before.** Only the liveness phase sets `clients.isStopped`, so the fault phase still opens some connections without an attachment, and the others as a random holder.
 The final checks of writes and contents are unchanged. They could already pass only on an admitted connection, and were repeated until one was.
 They now always use the first attachment, so a node that wrongly refuses that one fails the check, where a retry with another could hide it.
 
 ## Review of the quarantine, the flush claims and an export's tenant
-
-The reviewer wrote none of these commits.
 
 | Change | As strict as before? | Repair |
 |---|---|---|
@@ -222,8 +214,6 @@ The overlay is now in `GOFLAGS`. The mutation still passed until its paths were 
 
 ## Review of the leadership test and of the detection on saturated machines
 
-The reviewer wrote neither commit.
-
 | Change | As strict as it can be? | Repair |
 |---|---|---|
 | 4d25781: `TestLeadershipEndsWithoutAMajority` waits on every member | As strict as before. Only the choice of the leader changed, and no document promises that the first leader stays. It fails if a leadership never ends, or is always confirmed. But it passed with the confirmation's expiry removed, since Raft ends the leadership within the same 2 s. The commit did not cause that gap | `TestConfirmationExpiresBeforeLeadershipEnds` fails without the expiry |
@@ -233,7 +223,7 @@ In 12 of the 81 trials the recording ends without a verdict, 14 to 21 s after th
 
 ## Review of 52786ae
 
-The reviewer wrote none of it. A large write may now wait for one commit of small writes, and both tests allow exactly that. Neither needed a repair.
+A large write may now wait for one commit of small writes, and both tests allow exactly that. Neither needed a repair.
 
 | Test | Verdict |
 |---|---|
@@ -331,7 +321,7 @@ A synchronous volume now defaults to two remote copies. The simulation's scenari
 
 ## Review of all changes since 91abe14
 
-The reviewer wrote none of them, and read the diff of each test, script and mutation that was changed or deleted. No repair exposed a bug in the product.
+The review covered the diff of each test, script and mutation that was changed or deleted. No repair exposed a bug in the product.
 
 | Change | As strict as before? | Repair |
 |---|---|---|
@@ -379,7 +369,7 @@ A standby now returns to its chosen region, so `TestStandbyIsRebuiltInTheThirdRe
 
 ## Review of the changes from 36113815 to 787a7c3c
 
-The reviewer wrote none of them. Two were weaker than necessary, and are repaired.
+Two were weaker than necessary, and are repaired.
 
 | Change | Verdict |
 |---|---|
