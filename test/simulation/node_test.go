@@ -76,6 +76,8 @@ type instance struct {
 	// unsequenced holds the submitted writes that have no sequence yet, in order.
 	unsequenced    []*operation
 	drillSequences map[uint64]uint64
+	// sealedCopyEpochs are those whose seal the instance has answered with a range from the first write.
+	sealedCopyEpochs []*epochModel
 }
 
 type decodedMetadata struct {

@@ -51,6 +51,9 @@ func (i *instance) observeSealedEnd(e *epochModel, result *wire.SealResult) {
 		end := result.Ranges[len(result.Ranges)-1].End
 		e.sealedRemoteEnd = max(e.sealedRemoteEnd, end)
 	}
+	if result.Ranges[0].End > 0 {
+		i.sealedCopyEpochs = append(i.sealedCopyEpochs, e)
+	}
 	e.sealedHorizon = max(e.sealedHorizon, result.Horizon)
 	if result.IsEndUnproven {
 		e.unprovenStores = append(e.unprovenStores, i.getIdentity().StoreId)
@@ -65,6 +68,19 @@ func (e *epochModel) getMaxNextFloor() uint64 {
 		return e.getRemoteEnd()
 	}
 	return max(e.getRemoteEnd(), min(e.sealedHorizon, e.getMaxHorizon()), e.sealedRemoteEnd)
+}
+
+// mayLoseWritesAtMirror reports whether the promotion that ends e is the only lossy one of a mirror:
+// it has returned from its region's loss with the only reachable full copy, and keeps every write
+// that another region has confirmed.
+func (s *simulation) mayLoseWritesAtMirror(e *epochModel, previous *wire.GroupRecord) bool {
+	promoted := previous.FindFollower(e.next.record.Owner.Node)
+	hasAlternative := slices.ContainsFunc(s.nodes, func(n *node) bool {
+		isCandidate := regionNames[n.region] != previous.Owner.Region || n.name == previous.Owner.Node
+		return isCandidate && n.instance != nil && slices.Contains(n.instance.sealedCopyEpochs, e)
+	})
+	return e.report.GetReason() == "region_loss" && promoted.GetHoldsCopy() && !hasAlternative &&
+		e.next.getFork() >= e.getRemoteEnd()
 }
 
 // checkRecoveryWithinRegion checks the record that ends old, whose last record was previous.
@@ -97,8 +113,7 @@ func (s *simulation) checkRecoveryWithinRegion(old *epochModel, previous *wire.G
 		s.countPath("uncounted copy promoted")
 	}
 	isForkLossless := !old.report.GetIsLossPossible() || old.hasOnlyContentChanged(previous)
-	// A region's loss may cost the loss window, whichever replica is promoted.
-	if !proto.Equal(record.Owner, mirror.GetMember()) || !isForkLossless && reason != "region_loss" {
+	if !proto.Equal(record.Owner, mirror.GetMember()) || !isForkLossless && !s.mayLoseWritesAtMirror(old, previous) {
 		s.reportFailure("%s is no lossless promotion of a local copy: %v", old.next, old.report)
 	}
 	if i := s.findNode(record.Owner.Node).instance; i != nil && i.isOwner(old.next) {
