@@ -109,11 +109,17 @@ func (e *Engine) applyDirectory(nodes []*wire.NodeRecord) {
 	}
 }
 
+// needsSessions includes the node of a reference copy, which is compared only once the owner reaches it.
+func (p *peer) needsSessions(now time.Duration) bool {
+	return p.isPartner || p.streamCount > 0 || now < p.keepSessionsDeadline ||
+		p.engine.IsReady() && slices.Contains(p.engine.getRoleIndex().referencePeerNames, p.name)
+}
+
 func (p *peer) runTick(now time.Duration) {
 	if p.record == nil {
 		return
 	}
-	if !p.isPartner && p.streamCount == 0 && now >= p.keepSessionsDeadline {
+	if !p.needsSessions(now) {
 		p.engine.closeLink(p.leaseLink)
 		p.engine.closeLink(p.sender.link)
 		p.heartbeatStartTime = 0

@@ -18,6 +18,8 @@ type roleIndex struct {
 	evictableWitnessCount int
 	// promotionPeerNames are the followers of the groups whose mirror copy this node holds.
 	promotionPeerNames []string
+	// referencePeerNames are the nodes with the reference copy of a group that this node owns.
+	referencePeerNames []string
 	// tailHolders maps the owner of each group of which this node is the standby or the witness
 	// to the names of the nodes that hold its unconfirmed writes: itself and its mirrors.
 	tailHolders map[string][]string
@@ -55,6 +57,10 @@ func (x *roleIndex) addGroup(g *group) {
 	}
 	if g.isNamedOwner() {
 		x.namedOwners = append(x.namedOwners, g)
+		name := g.metadata.Record.GetReferenceCopy().GetNode()
+		if name != "" && !slices.Contains(x.referencePeerNames, name) {
+			x.referencePeerNames = append(x.referencePeerNames, name)
+		}
 	}
 	role := g.metadata.Record.FindFollower(g.engine.options.NodeName).GetBaseRole()
 	if role == wire.Role_ROLE_MIRROR {

@@ -40,6 +40,8 @@ A drain used to abandon the reference without a word. It now needs `--force`, wh
 
 The second fix restarts guests whose copy is nearly always correct. It takes an owner's failure during a comparison, and the loss of that owner's disk.
 
+**A reference that could not be the mirror.** In the owner's region, only the mirror is compared, and two rules for mirrors excluded the reference. It could not share the owner's failure domain. And the owner had to be in contact with it, but exchanges heartbeats only with some nodes of a large region or domain. The reference is now exempt from the first rule, and the owner sends it heartbeats. The mirror then covers no loss of that domain until the comparison is settled. Each scenario of `reference_domain_test.go` timed out without its fix. A first scenario for the contact put all nodes in one domain, where all are partners, and passed without the fix.
+
 **A witness that was filled from the standby.** A promoted witness fetches its older blocks from the uncompared standby. If an election followed the fetch, the next controller took them for the witness's own copy, and the report had no warning. Only the controller's memory had recorded the earlier attempt. The record now lists the candidate as unverified before the fetch, at the price of one more transaction and seal. `TestWitnessFilledFromUncomparedStandbyIsReportedAfterElection` covers it. The first version also listed the standby of a failback whose volume had no write yet, which ended the move and paused that volume twice.
 
 **Cost.** Between a failback and the mirror's comparison, a takeover waits for `node_timeout` and leaves the region.

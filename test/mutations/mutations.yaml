@@ -2183,7 +2183,23 @@
   test: TestMirrorSharesItsOwnersDomainOnlyWithoutAnAlternative
   edits:
     - file: internal/coordinator/placement/mirrors.go
-      old: " || !b.PermitsMirror(owner.record, n.record)"
+      old: " && b.PermitsMirror(owner.record, n.record)"
+      new: ""
+- name: reference-in-owner-domain-uncompared
+  rule: A reference copy is compared although it shares the owner's failure domain
+  package: ./test/simulation
+  test: TestReferenceInTheOwnersFailureDomainIsCompared
+  edits:
+    - file: internal/coordinator/placement/mirrors.go
+      old: "return b.candidates[name].isReachedBy(b.candidates[ownerName])"
+      new: "return b.canMirror(b.candidates[name], b.candidates[ownerName])"
+- name: reference-without-heartbeats
+  rule: An owner exchanges heartbeats with the node of its reference copy
+  package: ./test/simulation
+  test: TestReferenceThatIsNoHeartbeatPeerOfTheOwnerIsCompared
+  edits:
+    - file: internal/replication/role_index.go
+      old: "x.referencePeerNames = append(x.referencePeerNames, name)"
       new: ""
 - name: mirror-stays-in-owner-domain
   rule: A mirror that shares its owner's failure domain moves

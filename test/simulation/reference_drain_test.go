@@ -61,14 +61,6 @@ func TestReplacedReferenceOfDrainingNodeIsComparedAsMirror(t *testing.T) {
 		c.failOverFromDrainingOwner()
 		c.cutRegionPower(north, untilEnd)
 		c.waitUntilTrue("east owns the volume", func() bool { return isOwnedByEast(c.group) })
-		generation := c.group.record.Volumes[0].Generation
-		c.endAllFaults()
-		c.requireReferenceCopyKept()
-		c.requireVolumeGeneration(generation + 1)
-		if c.findFollower(wire.Role_ROLE_MIRROR) != c.owner {
-			c.reportFailure("expected the reference as the mirror: %s", describeRecord(c.group.record))
-		}
-		c.requireSuccess(c.promoteGroup(c.task, c.group, true))
-		c.requireCorrectCopies()
+		c.requireComparisonAsMirror()
 	})
 }

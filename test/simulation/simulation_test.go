@@ -16,8 +16,8 @@ import (
 
 const (
 	regionCount = 3
-	// maxHostCount covers four nodes and one controller in each region.
-	maxHostCount = 5 * regionCount
+	// maxHostCount covers seven nodes and one controller in each region.
+	maxHostCount = 8 * regionCount
 	// maxEventCount ends a run that makes no progress in virtual time.
 	maxEventCount      = 20_000_000
 	smallCapacityBytes = 6 << 20

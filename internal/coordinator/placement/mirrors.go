@@ -23,14 +23,20 @@ func (b *Batch) PermitsMirror(owner, mirror *wire.NodeRecord) bool {
 	return !mirror.SharesFailureDomain(owner) || !slices.ContainsFunc(b.fleet.regionNodes[owner.Region], isAlternative)
 }
 
-// CanMirrorOwner is canMirror for the named nodes. It does not require the mirror to be available.
+// CanMirrorOwner reports whether the node called name, which has a reference copy, can be compared
+// as a mirror. That needs only contact with the owner, whatever the node's failure domain or drain.
 func (b *Batch) CanMirrorOwner(name, ownerName string) bool {
-	return b.canMirror(b.candidates[name], b.candidates[ownerName])
+	return b.candidates[name].isReachedBy(b.candidates[ownerName])
 }
 
 // canMirror reports whether n is permitted as a mirror of owner, and in contact with it.
 func (b *Batch) canMirror(n, owner *candidate) bool {
-	if n.Silence >= MirrorSilenceTimeout || !b.PermitsMirror(owner.record, n.record) {
+	return n.isReachedBy(owner) && b.PermitsMirror(owner.record, n.record)
+}
+
+// isReachedBy reports whether both the controller and owner have recently heard from n.
+func (n *candidate) isReachedBy(owner *candidate) bool {
+	if n.Silence >= MirrorSilenceTimeout {
 		return false
 	}
 	return slices.ContainsFunc(owner.Status.GetContacts(), func(contact *wire.PeerContact) bool {
