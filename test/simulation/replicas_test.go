@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -92,8 +93,9 @@ func (i *instance) observeProgress(e *epochModel, confirmation *wire.Confirmatio
 	}
 	e.followers[number] = followerProgress{
 		instance: i, end: end, completeEnd: max(progress.completeEnd, bounds[1]), wasComplete: progress.wasComplete || len(bounds) == 2,
-		rangeBounds: slices.Clone(bounds),
+		rangeBounds: slices.Clone(bounds), inheritedBounds: progress.inheritedBounds,
 	}
+	i.checkInheritedRanges(e, number)
 }
 
 // checkRetention requires that a follower drops what it has confirmed only after another has confirmed all of it.
@@ -102,17 +104,37 @@ func (i *instance) checkRetention(e *epochModel, number, end uint64) {
 	if end >= confirmedEnd || i.mayBeDivergent() {
 		return
 	}
-	for other, progress := range e.followers {
-		if other == number {
-			continue
+	// Within one region, even an incomplete or evictable copy suffices, if it keeps the dropped ranges.
+	dropped := e.followers[number].rangeBounds
+	for _, other := range slices.Sorted(maps.Keys(e.followers)) {
+		progress := e.followers[other]
+		if other != number && progress.instance.node.region == i.node.region && progress.holdsRanges(dropped) {
+			progress.inheritedBounds = append(progress.inheritedBounds, dropped)
+			e.followers[other] = progress
+			return
 		}
-		// Within one region, an incomplete follower may hold the dropped ranges instead.
-		isSameRegion := progress.instance.node.region == i.node.region
-		if progress.completeEnd >= confirmedEnd || isSameRegion && progress.holdsRanges(e.followers[number].rangeBounds) {
+	}
+	for other, progress := range e.followers {
+		if other != number && progress.completeEnd >= confirmedEnd {
 			return
 		}
 	}
 	i.simulation.reportFailure("node %s has dropped sequences (%d, %d] of %s, and no other follower is complete through them", i.name, end, confirmedEnd, e)
+}
+
+// checkInheritedRanges requires that some follower still has each range that number has inherited.
+// Unlike checkRetention, it notices an eviction, which keeps the end of the replica.
+func (i *instance) checkInheritedRanges(e *epochModel, number uint64) {
+	for _, bounds := range e.followers[number].inheritedBounds {
+		isHeld := i.mayBeDivergent()
+		for other, progress := range e.followers {
+			isComplete := other != number && progress.completeEnd >= bounds[len(bounds)-1]
+			isHeld = isHeld || isComplete || progress.holdsRanges(bounds)
+		}
+		if !isHeld {
+			i.simulation.reportFailure("node %s has dropped the ranges %v of %s, which no other follower has", i.name, bounds, e)
+		}
+	}
 }
 
 // holdsRanges reports whether one range of the follower contains every range of bounds that is not empty.
