@@ -478,8 +478,6 @@ Two models that wrote none of the changes compared these entries with their diff
 
 ## The documented disk size
 
-These changes have had no independent review.
-
 | Test | Change |
 |---|---|
 | `TestRegionLossAtTheDocumentedDiskSize` | For a while it only logged refused overwrites and missing copies. It is again what it was before, byte for byte |
@@ -531,7 +529,7 @@ Three sentences of the guarantees were narrower than at 91abe14. That release's 
 | A draining, replaced reference is not compared | The drain discarded it | Yes. A divergent copy kept its export name, although the correct one was up | [Fixed](bugs/uncompared-copy-becomes-reference.md) |
 | A lost reference keeps the export name | The name stayed, and the report was `complete` | Yes. A divergent copy kept its name permanently | Fixed, in the same entry |
 
-Those fixes changed two checks of the simulation, which have had no independent review. `forceReferenceDrains` is deleted, which is stricter.
+Those fixes changed two checks of the simulation. `forceReferenceDrains` is deleted, which is stricter.
 `hasOnlyContentChanged` also accepts the epoch that follows a lossless report whose comparison has become impossible.
 `TestEachNodeFailsInTurnWhileRegionIsDown` also stops each node cleanly, between the kills and the wipes. Its limits are unchanged.
 
@@ -546,3 +544,19 @@ A standby at its limit now [stores overwrites](bugs/provisioned-ranges-get-enosp
 | `TestOverwriteSucceedsWhileBothFollowersAreAtTheirLimit` | An expected failure, replaced by the assertions of `TestOverwritesSucceedOnFullNodes` |
 | `TestProvisionedRangesAreWritableOnFullNode` | Divided into one test for each rule. The allocated range is no longer under a snapshot, where `ENOSPC` is an inherent limit. It is overwritten four times, and must succeed |
 | `TestOnlyListingsOfContextsAcceptWildcards` | Also expects `x-epochvol:copy-on-write` |
+
+## Review of the changes from 54ff5ce4 on
+
+A model that wrote none of them read every removed line. Two checks were weaker than necessary.
+
+| Change | As strict as before? | Repair |
+|---|---|---|
+| `checkRecoveryWithinRegion` | No. The product keeps its promises: the region is lost, the owner is out of reach, and the loss is within the window and reported. But the check excused every mirror after a region's loss | The mirror must have a copy, no running owner or remote follower may have sealed one, and every remotely confirmed write must survive. It catches the mutation `returned-mirror-preferred-to-standby` |
+| `checkRetention` | No. The release is safe only while the other follower keeps the ranges. The check compared ends, so it missed an eviction, also of a complete copy | `checkInheritedRanges`. It catches the mutation `eviction-drops-released-log` |
+| `hasOnlyContentChanged` | Yes. The new case is one epoch, whose generation promise 6 requires, and `checkNewEpoch` forbids any lost write there | None |
+| `TestRegionFailsOverWhileAbsentStandbyIsReplaced` | Stricter. It was an expected failure. Its successor keeps its assertions, and proves that no running node has the first write | None |
+| The overwrite under a snapshot in `provisioning_test.go` | Yes. It was an expected failure, which required only the error `ENOSPC`. `TestOverwritesUnderASnapshotObeyTheLimits` requires that too | None |
+| `fillNodeExactly` | Stricter. All of its fill is now live | None |
+| The scenarios that stop a full standby's stream | Yes. Each reaches its earlier state, and `TestOverwritesSucceedOnFullNodes` has the earlier workload | None |
+| `TestRegionLossAtTheDocumentedDiskSize`, the expected failures that became assertions, `checkLiveness`, the clean stops and the warning's delay | Stricter | None |
+| The clones in the model and the fixtures, the restore into a group, the new NBD context, and the measured filler of `TestWritesWaitOnlyWhileAMirrorCopyGivesWay` | Yes. No assertion is removed | None |

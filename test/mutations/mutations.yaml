@@ -2193,6 +2193,14 @@
     - file: internal/coordinator/placement/mirrors.go
       old: "return b.candidates[name].isReachedBy(b.candidates[ownerName])"
       new: "return b.canMirror(b.candidates[name], b.candidates[ownerName])"
+- name: returned-mirror-preferred-to-standby
+  rule: A mirror's promotion loses writes only if it has the only reachable full copy
+  package: ./test/simulation
+  test: TestStandbyThatReturnsAfterTheMirrorIsPromoted
+  edits:
+    - file: internal/coordinator/promotion.go
+      old: " && r.candidate.getCompleteEnd() == 0"
+      new: ""
 - name: reference-without-heartbeats
   rule: An owner exchanges heartbeats with the node of its reference copy
   package: ./test/simulation

@@ -127,6 +127,20 @@ func TestOwnerThatReturnsAfterItsMirrorLosesNothing(t *testing.T) {
 	})
 }
 
+func TestStandbyThatReturnsAfterTheMirrorIsPromoted(t *testing.T) {
+	runScenario(t, 2, 10*time.Second, func(c *scenario) {
+		mirror := c.waitUntilMirrorComplete()
+		c.callFaultPercent = 0
+		c.loseEveryFullCopy(false)
+		c.startDuringOutage(mirror)
+		c.task.SleepFor(c.timeouts.NodeTimeout / 2)
+		c.startDuringOutage(c.standby)
+		if c.waitUntilEpoch(2); !c.isOwnedBy(c.standby) {
+			c.reportFailure("expected the owner %s: %s", c.standby.name, describeRecord(c.group.record))
+		}
+	})
+}
+
 // The mirror's promotion may lose writes here, which no other promotion of a mirror does.
 func TestRandomFaultsAfterPromotionOfReturnedMirror(t *testing.T) {
 	t.Parallel()
