@@ -73,6 +73,12 @@ After an eviction the absent standby stays uncounted, since it would block the m
 An optional copy used to keep its witness's log for the whole outage. It now lowers the end of its optional part to the start of
 that log, and the witness is released. Making such a copy permanent was the alternative, and would fail growing volumes.
 
+## The estimate of a large copy
+
+An estimate reads the leaves of 8,192 blocks, and counts each further subtree whole. With six volumes of 60 MiB under random overwrites,
+each copy asked for 31 MiB although its log lacked far less, and none got a reservation. A waiting copy now reserves at most the
+difference between the owner's size and its own.
+
 ## Open
 
 A retired witness keeps its log beside an optional copy, since it cannot tell the owner. That needs a third node or a slow one.

@@ -3363,6 +3363,14 @@
     - file: internal/coordinator/placement/witness_logs.go
       old: "return b.sumAwaitedBytes(n) == 0 && "
       new: "return true || "
+- name: first-copy-reserves-its-log-again
+  rule: A first copy reserves no more than the difference of the replicas' sizes
+  package: ./internal/replication/transfer
+  test: TestFirstCopyReservesOnlyWhatItsLogLacks
+  edits:
+    - file: internal/replication/transfer/reservation.go
+      old: "return g.limitEstimateBySizes(task)"
+      new: "return nil"
 - name: rebuilt-standby-evicted-early
   rule: A rebuilt standby stays while no write fails because of it
   test: TestOverwritesSucceedOnNearlyFullRebuiltStandby

@@ -60,6 +60,8 @@ type groupBackfill struct {
 	nextEstimateTime      time.Duration
 	// areHolesEmpty means that the last estimate found no data, so that a scan needs no space.
 	areHolesEmpty bool
+	// maxTotalBytes is about the totalBytes at which a first copy is complete, or nil if unknown.
+	maxTotalBytes *uint64
 	// isShrinking means that the unpinned replica holds more than the owner's, so its trims free space.
 	isShrinking bool
 }
@@ -296,9 +298,9 @@ func (g *Group) scanHole(task *eventloop.Task, hole *wire.Hole, requestNext scan
 
 func (g *Group) recordProgress(hole *wire.Hole, result *Result) {
 	hole.RemainingBytes = max(hole.RemainingBytes, result.EstimatedBytes, uint64(result.DataBytes)) - uint64(result.DataBytes)
-	g.backfill.reservation.LimitBytes(g.getRemainingBytes())
 	g.backfill.transferredBytes += uint64(result.DataBytes)
 	g.backfill.totalBytes += uint64(result.DataBytes)
+	g.backfill.reservation.LimitBytes(g.getUnfilledBytes())
 	g.manager.backfill.estimator.pendingBytes += result.DataBytes
 	g.replica.SaveMetadata()
 	g.replica.ScheduleConfirmation()

@@ -21,9 +21,10 @@ func (g *Group) ReserveCopySpace() bool {
 	b.isAwaitingReservation = false
 	if len(holes) == 0 || !b.isListed || g.replica.GetState().IsSealed {
 		b.reservation.ReleaseBytes()
+		b.maxTotalBytes = nil
 		return true
 	}
-	class, missingBytes := g.replica.GetCopyClass(), g.getRemainingBytes()
+	class, missingBytes := g.replica.GetCopyClass(), g.getUnfilledBytes()
 	b.reservation.SetClass(class)
 	isCovered := holes[0].Start > 0 || missingBytes <= b.reservation.GetRemainingBytes()
 	if isCovered || g.hasWitnessBackfill() || g.manager.store.HasUnpinnedRanges(g.id) {
@@ -33,6 +34,15 @@ func (g *Group) ReserveCopySpace() bool {
 	b.reservation, _ = g.manager.options.Allocator.ReserveBytes(class, missingBytes)
 	b.isAwaitingReservation = b.reservation == nil
 	return !b.isAwaitingReservation
+}
+
+// getUnfilledBytes is getRemainingBytes within the last result of limitEstimateBySizes.
+func (g *Group) getUnfilledBytes() uint64 {
+	b := &g.backfill
+	if b.maxTotalBytes == nil {
+		return g.getRemainingBytes()
+	}
+	return min(g.getRemainingBytes(), *b.maxTotalBytes-min(*b.maxTotalBytes, b.totalBytes))
 }
 
 // IsAwaitingReservation reports whether a first copy of class was refused its space.
@@ -67,6 +77,28 @@ func (g *Group) renewEstimate(task *eventloop.Task) error {
 		totalBytes += holeBytes
 	}
 	g.backfill.areHolesEmpty = totalBytes == 0
+	return g.limitEstimateBySizes(task)
+}
+
+// limitEstimateBySizes lowers the estimate of a first copy to the difference of the two replicas'
+// sizes. In a large index, a hole's estimate includes every subtree that has one block of the hole.
+func (g *Group) limitEstimateBySizes(task *eventloop.Task) error {
+	holes := g.getHoles()
+	if len(holes) == 0 {
+		return nil
+	}
+	request := createScanRequest(holes[0], store.Cursor{}, store.BlockSizeBytes)
+	request.OmitsData = true
+	result, err := g.CallSource(task, g.getRecord().Owner.Node, request)
+	if err != nil || result.StoredBytes == 0 { // An earlier release reports no size.
+		return err
+	}
+	var heldBytes uint64
+	task.RunBlocking(func() { heldBytes, _, err = g.manager.store.CountStoredBytes(g.id) })
+	if err != nil {
+		return g.manager.node.CheckStoreError(err)
+	}
+	g.backfill.maxTotalBytes = new(g.backfill.totalBytes + result.StoredBytes - min(result.StoredBytes, heldBytes))
 	return nil
 }
 

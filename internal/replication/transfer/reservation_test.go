@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/epochvol/epochvol/internal/capacity"
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -49,3 +51,51 @@ func TestWaitingFirstCopyRenewsItsEstimate(t *testing.T) {
 	standby.metadata.Holes[0].RemainingBytes = standby.store.GetUsableBytes()
 	expectCopy()
 }
+
+// The index has more leaves than an estimate reads, and each still has blocks of the hole.
+func TestFirstCopyReservesOnlyWhatItsLogLacks(t *testing.T) {
+	const dataBytes, keptInterval = 36 << 20, 16
+	standby, end := startUnlimitedBackfill(t, dataBytes)
+	standby.other.state.IsOwner = true
+	for block, sequence := store.Sequence(1), end; block <= end; block++ {
+		if block%keptInterval == 0 {
+			continue
+		}
+		sequence++
+		for _, n := range []*testNode{standby.other, standby} {
+			overwrite := createWrite(block, 0xff)
+			overwrite.Sequence = sequence
+			n.AppendRecord(overwrite)
+			if n.RaiseHorizon(sequence); sequence%256 == 0 || block == end-1 {
+				n.AwaitDurable(nil)
+				runMaintenance(t, n.store)
+			}
+		}
+	}
+	standby.metadata.Holes[0].RemainingBytes = dataBytes
+	standby.runTask(func(task *eventloop.Task) {
+		if err := standby.group.renewEstimate(task); err != nil {
+			t.Error(err)
+		}
+	})
+	const missingBytes = dataBytes / keptInterval
+	if actual := standby.group.getUnfilledBytes(); actual < missingBytes || actual > missingBytes*5/4 {
+		t.Errorf("the copy would reserve %d bytes, expected about %d", actual, missingBytes)
+	}
+}
+
+// runMaintenance frees the overwritten blocks of s, and collects its garbage.
+func runMaintenance(t *testing.T, s *store.Store) {
+	err := s.ApplyCommittedMutations()
+	for isDone := false; !isDone && err == nil; {
+		isDone, err = s.FreeOverwrittenBlocks()
+	}
+	for hasMoreWork := true; hasMoreWork && err == nil; {
+		hasMoreWork, err = s.RunGarbageCollectionStep()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (*testNode) GetKnownProtection() wire.Protection { return wire.Protection_PROTECTION_DEGRADED }
