@@ -4242,9 +4242,53 @@
     - file: internal/csi/restore.go
       old: "err != nil || len(snapshots) > 0 {"
       new: "err != nil || len(snapshots) >= 0 {"
+- name: starved-link-keeps-its-window
+  rule: A link whose follower causes the delay has a larger window while a group starves
+  test: TestEveryVolumeProgressesBesideABusyLinkToTheSameRegion
+  edits:
+    - file: internal/replication/flow/starvation.go
+      old: "max(l.holdTime, l.overtakenTime)"
+      new: "l.holdTime"
+- name: starved-link-lengthens-shared-queue
+  rule: A link that lacks bandwidth keeps its window while a group starves
+  test: TestLossWindowHoldsAtTheGuaranteeWhenAnOwnerCrashes
+  edits:
+    - file: internal/replication/flow/starvation.go
+      old: " && l.isMostOfDelay(max(l.holdTime, l.overtakenTime))"
+      new: ""
+- name: starved-link-ignores-region-budget
+  rule: Beside an exposed write, the larger window stays within the region's budget
+  package: ./internal/replication/flow
+  test: TestStarvedLinkExceedsItsWindowOnlyWithinTheBudget
+  edits:
+    - file: internal/replication/flow/starvation.go
+      old: " && hasRoom(&l.region.account)"
+      new: ""
+- name: hedged-groups-overtake-starved-admission
+  rule: A group's other link admits nothing ahead of a starved group that waits for room
+  package: ./internal/replication
+  test: TestOtherLinkAdmitsOnlyLightWritesAheadOfAStarvedGroup
+  edits:
+    - file: internal/replication/starvation.go
+      old: "!s.canAssignSequence(dataBytes)"
+      new: "false"
+- name: steal-empties-node-of-busy-region
+  rule: A node with CPU steal keeps its groups while its peers are busy
+  test: TestNodeWithStealKeepsItsGroupsInAnOverloadedRegion
+  edits:
+    - file: internal/coordinator/health/contention.go
+      old: "!arePeersBusy && !sample.HasRelievedPeer"
+      new: "arePeersBusy || !sample.HasRelievedPeer"
+- name: steal-empties-second-node
+  rule: A node with CPU steal keeps its groups while another node of its region is on probation
+  test: TestStealEmptiesOnlyOneNodeOfARegion
+  edits:
+    - file: internal/coordinator/node_health.go
+      old: "h.sample.HasRelievedPeer = true"
+      new: "h.sample.HasRelievedPeer = false"
 - name: starved-write-keeps-its-turn
   rule: A starved group's first write is sent ahead of the fair turns
-  test: TestEveryVolumeProgressesBehindSlowFollowerDisks
+  test: TestEveryVolumeProgressesBesideABusyLinkToTheSameRegion
   edits:
     - file: internal/replication/sender.go
       old: "\ts.collectStarvedWrites(now)\n"
