@@ -83,3 +83,7 @@ difference between the owner's size and its own.
 
 A retired witness keeps its log beside an optional copy, since it cannot tell the owner. That needs a third node or a slow one.
 A slow node takes no new copy other than from its own logs, so its region can lack room until it recovers.
+
+With one slow disk in each surviving region, overwrites still get `ENOSPC`: 312 and 528 in two runs with 200 IOPS for 60 s, most of
+them after the disks had recovered. In the simulation, 1 s for each disk step fails in 6 of 6 runs, and 400 ms in none of 6.
+The suspected cause is that witnesses leave a slow node for their spares while their logs stay. It was not traced.

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -68,4 +69,21 @@ func TestFullStandbyCatchesUpOnMissedOverwrites(t *testing.T) {
 		}
 		knownissue.ExpectFailure(t, "A full standby does not catch up on missed overwrites", err)
 	})
+}
+
+// Each surviving region has one slow disk.
+func TestOverwritesSucceedOnTwoSlowDisksDuringARegionsOutage(t *testing.T) {
+	t.Parallel()
+	loss := regionLoss{
+		nodesPerRegion: 2, nodeTimeout: 5 * time.Second,
+		diskDelays: []time.Duration{0, time.Second, time.Second, 0}, overwrite: overwriteOnce,
+	}
+	var err error
+	for seed := uint64(1); seed <= 3 && err == nil; seed++ {
+		err = loss.runSeed(seed)
+	}
+	if err != nil && !strings.Contains(err.Error(), nbd.ErrNoSpace.Error()) {
+		t.Fatalf("the run failed %v, expected %v", err, nbd.ErrNoSpace)
+	}
+	knownissue.ExpectFailure(t, "Two slow disks during a region's outage can cause ENOSPC", err)
 }
