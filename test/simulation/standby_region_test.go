@@ -9,6 +9,7 @@ import (
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/coordinator"
+	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -132,5 +133,55 @@ func TestReturnedRegionDoesNotWaitForStandbyBehindCutLink(t *testing.T) {
 		if c.findFollower(wire.Role_ROLE_STANDBY) != standby {
 			c.reportFailure("the standby has left %s: %s", standby.name, describeRecord(c.group.record))
 		}
+	})
+}
+
+func TestStandbyReturnsWhileUnfinishedSubstituteIsCutOff(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.callFaultPercent = 0
+		c.cluster.Timeouts.RebuildDelay = 90 * time.Second
+		c.failRegionAndSettle(north)
+		c.blockBackfills()
+		c.faults.maxDiskLossCount = 1
+		c.loseDisk(c.standby, vfs.NewMemory(), 0)
+		c.task.SleepFor(c.cluster.Timeouts.RebuildDelay)
+		c.waitUntilStandbyRegion(west)
+		c.endAllFaults()
+		c.cutLink(east, west, untilEnd)
+		c.blockSessions(nil)
+		c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_ACTIVE)
+		if standby := c.findFollower(wire.Role_ROLE_STANDBY); standby.region != north || !c.hasWholeLog(standby) {
+			c.reportFailure("north is active without a complete standby: %s", describeRecord(c.group.record))
+		}
+	})
+}
+
+func TestReturningStandbyWithoutSpaceGivesItsRoleBack(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.callFaultPercent, c.faults.allowsFullDisk = 0, true
+		substitute := c.rebuildStandbyInWest()
+		c.faults.maxDiskLossCount = 1
+		c.loseDisk(c.standby, vfs.NewMemory(), 0)
+		c.endAllFaults()
+		c.blockBackfills()
+		c.waitUntilStandbyRegion(north)
+		for _, n := range c.listNodesOfRegion(north) {
+			c.fillNodeExactly(n, 92)
+		}
+		c.blockSessions(nil)
+		c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_ACTIVE)
+		c.task.SleepFor(10 * time.Second)
+		if c.findFollower(wire.Role_ROLE_STANDBY) != substitute || !c.hasWholeLog(substitute) {
+			c.reportFailure("expected a complete standby on %s: %s", substitute.name, describeRecord(c.group.record))
+		}
+		c.requireProtection("protected")
+		c.endAllFaults()
+		c.waitUntilPlaced(east, north)
+	})
+}
+
+func (c *scenario) waitUntilStandbyRegion(region int) {
+	c.waitUntilTrue("the standby is in "+regionNames[region], func() bool {
+		return c.group.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetRegion() == regionNames[region]
 	})
 }

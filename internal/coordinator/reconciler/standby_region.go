@@ -110,7 +110,8 @@ func (p *planner) chooseStandbyInWitnessRegion(t remoteTarget) *replicaset.Assig
 	if !isOverdue && p.getNode(t.getListedStandby()).Region == node.Region {
 		return nil
 	}
-	if !isOverdue && p.Policy.MoveRegion != node.Region && !p.canRevertMove(t) && !p.canReturnStandby(t) {
+	isReverted := p.canRevertMove(t) || p.canRevertReturn(t)
+	if !isOverdue && p.Policy.MoveRegion != node.Region && !isReverted && !p.canReturnStandby(t) {
 		return nil
 	}
 	name := node.Node
@@ -155,9 +156,22 @@ func (p *planner) canRevertMove(t remoteTarget) bool {
 	return isWitnessComplete && node.RegionState != RegionActive && node.Region == p.Policy.MoveRegion
 }
 
+// canRevertReturn reports whether the standby's first copy in its chosen region is paused for
+// space, while the witness has a copy. That region would otherwise stay resyncing without a bound.
+func (p *planner) canRevertReturn(t remoteTarget) bool {
+	node, standby := p.getNode(t.standby.Holder), p.findReplica(t.standby.Holder).GetProgress()
+	isPaused := p.IsStandbyUnproven && !standby.IsComplete && node.isUp() && (node.IsCopyPaused || node.IsFull)
+	if !isPaused || node.RegionState != RegionResyncing || node.Region != p.Policy.StandbyRegion {
+		return false
+	}
+	// A change of owner can leave a hole in the witness's copy, as in canRevertMove.
+	witness := p.findReplica(t.witness.Holder)
+	return (witness.Progress.IsComplete || p.IsDegraded) && !p.isUnreachable(witness)
+}
+
 // canReturnStandby reports whether the witness is in the chosen region of the standby, and can take
-// that role now. A running substitute first completes its copy, so that a region which repeatedly
-// fails as the standby cannot leave the group without a current copy.
+// that role now. A substitute that the owner reaches first completes its copy, so that a region
+// which repeatedly fails as the standby cannot leave the group without a current copy.
 func (p *planner) canReturnStandby(t remoteTarget) bool {
 	witness := p.findReplica(t.witness.Holder)
 	if witness.Region != p.Policy.StandbyRegion || p.isUnreachable(witness) {
@@ -165,7 +179,9 @@ func (p *planner) canReturnStandby(t remoteTarget) bool {
 	}
 	hasReference := p.Replicas.FindLast((*replicaset.Replica).IsAuthoritative) != nil
 	isComplete := p.findReplica(t.standby.Holder).GetProgress().IsComplete
-	return !p.getNode(t.standby.Holder).isUp() || isComplete && !hasReference
+	substitute := p.getNode(t.standby.Holder)
+	isCutOff := p.EpochAge >= WitnessTimeout && !p.cluster.IsReachedByOwner(substitute.Node)
+	return !substitute.isUp() || (isComplete || isCutOff) && !hasReference
 }
 
 // IsStandbyReturning reports whether the standby will move to the counted witness's region, which is
