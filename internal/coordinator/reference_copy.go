@@ -39,9 +39,10 @@ func (c *Coordinator) hasUnlistedCandidate(g *group) bool {
 }
 
 // usesUncomparedCopy reports whether the older blocks of the candidate may be those of an uncompared copy.
+// At fork 0 the new epoch inherits no block, so no copy can differ.
 func (c *Coordinator) usesUncomparedCopy(r *recovery) bool {
 	candidate := r.record.FindFollower(r.candidate.member.Node)
-	if candidate == nil {
+	if candidate == nil || r.choice.fork == 0 {
 		return false
 	}
 	hasOwnCopy := c.rankRemoteCopy(r, r.candidate) > 0

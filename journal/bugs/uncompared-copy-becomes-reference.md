@@ -44,6 +44,10 @@ The second fix restarts guests whose copy is nearly always correct. It takes an 
 
 **A witness that was filled from the standby.** A promoted witness fetches its older blocks from the uncompared standby. If an election followed the fetch, the next controller took them for the witness's own copy, and the report had no warning. Only the controller's memory had recorded the earlier attempt. The record now lists the candidate as unverified before the fetch, at the price of one more transaction and seal. `TestWitnessFilledFromUncomparedStandbyIsReportedAfterElection` covers it. The first version also listed the standby of a failback whose volume had no write yet, which ended the move and paused that volume twice.
 
+**A volume without a write.** Its standby ends at sequence 0, which counted as fetching a whole copy, and the mirror in the failed region counted as an uncompared source. So the former owner became a reference that held no block. After its region returned, it was the standby and the former mirror was a learner, and both copied the volume. If the learner finished first, the reference was retired, lost the progress of its scan, and copied everything again to be compared. The region was rightly `active` by then, since its counted standby was complete and verified.
+
+`TestResynchronizationSurvivesAKillAtEveryStep` showed it once on an overloaded machine, with 144 MiB received for 96 MiB, and in none of 7 further runs. A build that always let the learner win failed 4 of 4 runs, with 133 to 141 MiB. A digest mismatch and the rebalancer were wrong guesses. A recovery at fork 0 now names no reference, and `TestFailoverOfEmptyVolumeNeedsNoSecondCopy` failed without that rule. Forbidding a learner to overtake a reference would have left the empty reference, which keeps a report open and a drain waiting. Two costs remain: both nodes copy such a volume until one has finished, and a retired replica forgets the progress of its scan.
+
 **Cost.** Between a failback and the mirror's comparison, a takeover waits for `node_timeout` and leaves the region.
 
 **Tests.** `test/simulation/uncompared_copies_test.go`. Four scenarios failed before the fix. `TestElectionDuringComparisonOfDivergentStandby` closes a gap in the tests, and passed before too. `report_comparison_test.go` covers the reports and generations.

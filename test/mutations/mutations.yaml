@@ -908,6 +908,13 @@
     - file: internal/coordinator/unverified_copies.go
       old: " || isReferenceCopy(record, follower) && !record.HasCopyMismatch"
       new: ""
+- name: empty-volume-gets-reference
+  rule: A recovery at fork 0 names no reference copy
+  test: TestFailoverOfEmptyVolumeNeedsNoSecondCopy
+  edits:
+    - file: internal/coordinator/reference_copy.go
+      old: " || r.choice.fork == 0"
+      new: ""
 - name: drain-abandons-reference
   rule: Only a forced drain abandons a reference copy
   test: TestReportStaysOpenWithoutItsReference
