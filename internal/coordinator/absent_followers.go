@@ -78,14 +78,14 @@ func (c *Coordinator) findReturningStandbyRegion(g *group, p *placementBatch) *r
 
 // findChosenStandbyRegion returns the resyncing region that has the witness of g, and that gets the
 // standby next, or nil. The owner contacts a new witness only once it has read the record. If it has
-// not done so by the time that the node is stable, the link is cut, and the region does not wait.
+// no contact or no lease by the time that the node is stable, the region does not wait.
 func (c *Coordinator) findChosenStandbyRegion(g *group, p *placementBatch) *region {
 	n := c.findStore(g.record.FindCountedFollower(replicaset.Witness).GetMember())
 	if n == nil || n.region.isActive() || n.region.name != g.record.GetTargetStandbyRegion() {
 		return nil
 	}
 	status, view := c.getStatus(g, p.now), p.createView(&recordEdit{record: g.record})
-	if !status.GetIsServing() || c.isStable(n, p.now) && !view.IsReachedByOwner(n.record.Name) {
+	if status == nil || c.isStable(n, p.now) && (!status.IsServing || !view.IsReachedByOwner(n.record.Name)) {
 		return nil
 	}
 	if !reconciler.IsStandbyReturning(c.describeReportedGroup(g, g.record, status, p.now), view) {
@@ -99,12 +99,15 @@ func (c *Coordinator) findChosenStandbyRegion(g *group, p *placementBatch) *regi
 func (c *Coordinator) findReturningWitnessRegion(g *group, p *placementBatch) *region {
 	standby, witness := g.record.FindCountedFollower(replicaset.Standby), g.record.FindCountedFollower(replicaset.Witness)
 	sharesRegion := witness != nil && witness.Member.Region == standby.GetMember().GetRegion()
-	if !sharesRegion || !c.getStatus(g, p.now).GetIsServing() {
+	status := c.getStatus(g, p.now)
+	if !sharesRegion || status == nil {
 		return nil
 	}
+	// An owner without a lease gets one from the new witness, so it is awaited until a node is stable.
+	isAwaited := func(n *node) bool { return p.isAvailable(n) && (status.IsServing || !c.isStable(n, p.now)) }
 	for _, r := range c.regionList {
 		isUnused := r.name != g.record.Owner.Region && r.name != witness.Member.Region
-		if isUnused && !r.isActive() && slices.ContainsFunc(r.nodes, p.isAvailable) {
+		if isUnused && !r.isActive() && slices.ContainsFunc(r.nodes, isAwaited) {
 			return r
 		}
 	}

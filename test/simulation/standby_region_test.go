@@ -185,3 +185,21 @@ func (c *scenario) waitUntilStandbyRegion(region int) {
 		return c.group.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetRegion() == regionNames[region]
 	})
 }
+
+func TestReturnedRegionWaitsForStandbyOfOwnerWithoutLease(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.callFaultPercent, c.faults.maxDiskLossCount = 0, 1
+		c.rebuildStandbyInWest()
+		c.loseDisk(c.standby, vfs.NewMemory(), 0)
+		c.cutLink(east, west, untilEnd)
+		c.task.SleepFor(2 * time.Second)
+		c.endAllFaults()
+		c.cutLink(east, west, untilEnd)
+		c.blockBackfills()
+		if c.task.SleepFor(20 * time.Second); c.quorum.regions[north].state == wire.RegionState_REGION_STATE_ACTIVE {
+			c.reportFailure("north is active without a complete standby: %s", describeRecord(c.group.record))
+		}
+		c.blockSessions(nil)
+		c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_ACTIVE)
+	})
+}
