@@ -87,3 +87,6 @@ Two runs at 54ff5ce4 on one cluster, which differ in `guaranteed_bandwidth`:
 Spare cores raised the burst from about 61% to 81%, and no node needed more than 2.4 cores. The rest is not a lack of cores. Nodes without steal, whose commits took 1.5 ms, still made 1,300 writes a second wait for the loss window. The machines with 45 to 60% steal had commits of 10 to 20 ms, and one of them carried half of its share.
 
 Wrong guess: that the guarantee was too small for the burst. Fifteen times as much changed nothing.
+
+## Question 5, written before the run
+No code with three copies has run at the brief's size. Do 48 four-core nodes hold 300,000 blocks/s for 30 minutes under the real-size condition, and how much of the burst do they carry, now that a late follower no longer lowers its link's rate? Are all 4,000 volumes writable within 15 s of a region's loss in a burst, and through a further node's loss and the failback? A quarter cannot answer: a node there has 8 remote partners instead of 32, and the controller a quarter of the groups. One cluster of the specified size runs all of it.
