@@ -1,6 +1,6 @@
 # The fleet on separate machines
 
-docs/fleet.md has the current figures, the machines and the method. This file has every run in order, and what each one broke.
+fleet-two-copies.md has the final figures, the machines and the method. This file has every run in order, and what each one broke.
 `epochvol check` found no violation in any run; runs 10 and 15 were not checked. Each configuration ran once, so a comparison
 below is one run against one run, on machines whose speed varies by a factor of 2.
 

@@ -74,7 +74,7 @@ One machine. Ceph ran as in the last section, alternately with `RUN_SECONDS=10 s
 | `hot`: random reads/s; sequential reads, MB/s | 110,063; 448 | 111,278; 407 | 108,997; 485 |
 | `stall`: standby / mirror, s | | 0.06 / 0.08 | 0.06 / 0.08 |
 
-`admin tools attach` ran once (wait 0.5 s), and docs/performance.md has their figures. `full memory` ran once (wait 10 s), with the stores 72% full.
+`admin tools attach` ran once (wait 0.5 s), and measurements-91abe14.md has their figures. `full memory` ran once (wait 10 s), with the stores 72% full.
 Its closed loop wrote 193,000 two-copy blocks/s with its amplification, so this machine's disk sustained more than the previous section's.
 
 ```

@@ -13,7 +13,7 @@ The client already left a silent owner once a listing named another. Three fault
 
 ## The tests
 
-[docs/performance.md](../docs/performance.md#node-faults) has the method. Its figures have since been [measured again](node-fault-stalls.md). At first, the cases with a failed region ran at
+[measurements-91abe14.md](measurements-91abe14.md#node-faults) has the method. Its figures have since been [measured again](node-fault-stalls.md). At first, the cases with a failed region ran at
 commit 235bccc. The others ran at a526b14 with the slow-node moves merged in, before the single admission rule.
 The host was contended: in the first run of each series most clusters sustained half the rate of the later runs. The clusters also finish at
 different times, which probably explains why the median p99 ratio of the slow-node cases is below 1 (0.37 to 0.84), and flatters the worst ratio.

@@ -11,7 +11,7 @@ d70e919, the new version and the prototype alternated three times. The TLS and r
 A first attempt gave nothing. Its machine had 44% steal, and all four preparations exceeded their timeouts. That cost the measurements under "Not measured".
 
 ## All runs of the mix
-The stages are admission / commit queue / disk commit / replication. docs/latency.svg is `scripts/plot-latency` of the rows "tmpfs".
+The stages are admission / commit queue / disk commit / replication. latency.svg is `scripts/plot-latency` of the rows "tmpfs".
 
 | Cluster | Blocks/s | p50, ms | p99, ms | Server µs a block | Node µs | Disk B | WAN B | Collection, % of disk writes | Throttled, % | Slowest 1% of writes, ms | Fill, % | Index B a block | Steal, % |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|---|

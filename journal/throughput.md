@@ -1,6 +1,6 @@
 # Where the write path's time goes
 
-docs/performance.md has the final figures, and measurements.md their runs. This file has the experiments before them. Unless stated, each
+measurements-91abe14.md has the final figures, and measurements.md their runs. This file has the experiments before them. Unless stated, each
 figure is one run of the database mix on 4,000 volumes at 60,000 blocks/s, 6 s after 5 s of warm-up, on an otherwise idle 32-core virtual
 machine. Runs of one configuration differ by about 10% in CPU and by a factor of 2 in p99.
 
