@@ -4434,6 +4434,20 @@
     - file: internal/coordinator/absent_followers.go
       old: "c.isStable(n, p.now) && "
       new: "false && "
+- name: standby-waits-for-cut-off-substitute
+  rule: A standby returns at once if the owner cannot reach its unfinished substitute
+  test: TestStandbyReturnsWhileUnfinishedSubstituteIsCutOff
+  edits:
+    - file: internal/coordinator/reconciler/standby_region.go
+      old: "(isComplete || isCutOff)"
+      new: "(isComplete || false && isCutOff)"
+- name: paused-standby-keeps-region-resyncing
+  rule: A returning standby that lacks space gives its role back
+  test: TestReturningStandbyWithoutSpaceGivesItsRoleBack
+  edits:
+    - file: internal/coordinator/reconciler/standby_region.go
+      old: " || p.canRevertReturn(t)"
+      new: ""
 - name: former-standby-is-no-full-copy
   rule: The copy of a former standby counts
   test: TestReturnedRegionHasItsStandbyBeforeItIsActive
