@@ -117,10 +117,12 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 
 - [The baseline](baseline.md)
 - [Runs up to the release d70e919](measurements.md)
+- [One machine, up to 91abe14](measurements-91abe14.md)
 - [Protected throughput at 39b7786](protected-throughput.md)
 - [The cost of a second local copy](local-copies-cost.md)
 - [Measuring the store at its real size](real-size.md)
 - [The fleet on separate machines](fleet.md)
+- [The fleet with two copies](fleet-two-copies.md)
 - [The fleet under the real-size condition](fleet-real-size.md)
 - [The fleet's burst with three copies](fleet-burst.md)
 - [Saturated machines, and the owners after a failback](saturated-machines.md)

@@ -90,3 +90,31 @@ Wrong guess: that the guarantee was too small for the burst. Fifteen times as mu
 
 ## Question 5, written before the run
 No code with three copies has run at the brief's size. Do 48 four-core nodes hold 300,000 blocks/s for 30 minutes under the real-size condition, and how much of the burst do they carry, now that a late follower no longer lowers its link's rate? Are all 4,000 volumes writable within 15 s of a region's loss in a burst, and through a further node's loss and the failback? A quarter cannot answer: a node there has 8 remote partners instead of 32, and the controller a quarter of the groups. One cluster of the specified size runs all of it.
+
+[docs/fleet.md](../docs/fleet.md) has the figures. The 30 minutes and the burst ran at feefa026, and the faults at 7143f6bf. Later commits change reservations, returning standbys and reference copies.
+
+### The steady load
+The fleet carried 298,000 blocks/s at best, and 288,000 in its worst minute.
+
+| Minutes | Highest steal of a node in a minute | Longest backlog of a volume, s |
+|---|---|---|
+| 0 to 3 | 18 to 28% | 2 to 8 |
+| 5 to 16 | 44 to 71% | 64 to 164 |
+| 21 to 23 | 14 to 26% | 3 to 5 |
+
+Of 16,031 logged slow requests, 8,253 waited at `loss_window` and 5,992 at `admission`, mostly on nodes with little steal. The controller moved volumes away from overloaded owners 27 times, but moves no standby for that reason. That is the next idea to try. Three nodes were declared slow in 35 minutes, each once, so no node's volumes moved back and forth repeatedly.
+
+The east controller gave up the leadership once, after five unanswered probes. Nodes dropped 219 mirror copies for space at a mean fill of 70%. Neither was examined.
+
+The burst's 60% equals the quarter's with 4 cores. The larger window for late followers therefore shows no gain where the machines are short of CPU: they were 17% idle.
+
+### Faults
+The first attempt had no load but fio's, because its start time was too early for the generators. It gave the figures under light load. It also left the east clients' attachments open, so fio did not run on their volumes in the second.
+
+In the second, the controller committed 1,288 of 1,333 promotions 12.8 s after the fault. Most others were synchronous or had to fetch, one for 8.8 s. The second node's incident ended 10 s after its restart, which suggests volumes without another full copy. `status` listed 364 such volumes when east returned.
+
+While east resynchronized, up to 2,328 volumes were `unknown` for several seconds, and up to 1,406 were counted with no full copy, although at most 73 were not writable. No recovery followed. The cause of the late reports was not found.
+
+With all volumes in east, that region carried 271,000 blocks/s before the burst and 326,000 in it. The longest outage at a client was 17.8 s for an asynchronous volume, and 25.4 s for a synchronous one. 32 of the 48 fio jobs failed, as they must after a lossy failover. The region did not return in that run, so `check` could not compare the reports' lists.
+
+Not measured: whether light volumes slow down less than heavy ones on two regions.
