@@ -116,7 +116,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 ## Measurements
 
 - [The baseline](baseline.md)
-- [Runs up to the release d70e919](measurements.md)
+- [Runs on one machine](measurements.md)
 - [One machine, up to 91abe14](measurements-91abe14.md)
 - [Protected throughput at 39b7786](protected-throughput.md)
 - [The cost of a second local copy](local-copies-cost.md)

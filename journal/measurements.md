@@ -1,6 +1,6 @@
-# Runs up to the release d70e919
+# Runs on one machine
 
-All are `scripts/benchmark` on an otherwise idle 32-core virtual machine whose host has other tenants, a new one for each section.
+The sections before the last lead up to the release d70e919. All are `scripts/benchmark` on an otherwise idle 32-core virtual machine whose host has other tenants, a new one for each section.
 "Wait" is the time for which the virtual CPUs waited for the host's during the run. mirror.md has the mirror's runs.
 
 ## Baseline against 9f27230, alternately
@@ -272,3 +272,17 @@ The slow run resembles one of f029e76 above, and the disk's slow phase is its li
 | Writes/s | 101,800, 100,500, 106,300 | 108,100, 109,400, 110,800 |
 | Random reads/s | 108,100, 89,100, 100,900 | 103,900, 107,800, 113,600 |
 | Sequential reads, MB/s | 428, 374, 448 | 406, 447, 456 |
+
+## After 91abe14
+[docs/performance.md](../docs/performance.md) has the figures. Each row ran on its own machine.
+
+| Cases | Commit | Against 91abe14 |
+|---|---|---|
+| `hot fio admin tools`, Ceph and nbdkit | 6e85801b | `hot` and `fio`, alternately |
+| `fair light postgres attach sync` | 7e5974e6 | Alternately |
+| `mix` without a guarantee | feefa026 | No: the script waits for a line that the old generator does not print. [cpu.md](cpu.md) has that comparison |
+| `mix` with a guarantee | aa2f1c1a | No |
+
+Each disk row lacks a run. One exceeded its time limit. In the other, the prefill got `ENOSPC`, probably because three killed runs had left their stores on the disk. That did not recur on an empty disk.
+
+The mix was not run with TLS or at real size on one machine. The [fleet](fleet-burst.md) had both.
