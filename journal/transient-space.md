@@ -87,3 +87,8 @@ A slow node takes no new copy other than from its own logs, so its region can la
 With one slow disk in each surviving region, overwrites still get `ENOSPC`: 312 and 528 in two runs with 200 IOPS for 60 s, most of
 them after the disks had recovered. In the simulation, 1 s for each disk step fails in 6 of 6 runs, and 400 ms in none of 6.
 The suspected cause is that witnesses leave a slow node for their spares while their logs stay. It was not traced.
+
+## Growth that counted as transient
+The first version let a standby store any record beyond its limit during a transient shortage. What was added since the last measurement counts as transient, so one fast-growing volume filled the node, and the node's own volumes got `ENOSPC`. `TestFreedSpaceReachesAFullStandby` failed in 6 of 6 runs.
+
+The exception now applies only if the witness is in the standby's region, where a refusal would save that region no space. Fast growth during a region's outage can therefore still take the space of a node's owners. That case was not run.

@@ -189,8 +189,10 @@ func (g *group) canStoreRecord(record *store.Record) bool {
 		return !record.HasZeroedBlocks() || e.store.IsWithinHardLimit()
 	case record.Sequence <= g.inbound.overdueThrough:
 		return e.store.CanFit(dataBytes) || e.store.CanFitInSpareFiles(dataBytes)
-	case g.isStandby() && record.Sequence > g.inbound.requiredThrough && e.isShortageTransient():
-		// A refusal would move the record to a witness beside it.
+	case g.isStandby() && record.Sequence > g.inbound.requiredThrough && g.hasWitnessBesideStandby() &&
+		e.isShortageTransient():
+		// A refusal would store the record in this region anyway. Otherwise the limit applies, since
+		// unmeasured growth counts as transient too, and would take the space of the node's owners.
 		return e.canStoreOverwrite(dataBytes)
 	case g.isStandby() && record.Sequence > g.inbound.requiredThrough:
 		return dataBytes <= e.getUnclaimedBytes(capacity.ClassStandby)

@@ -17,6 +17,13 @@ func (o *owner) isWitnessBesideStandby() bool {
 	return o.witness.follower.Member.Region == o.standby.follower.Member.Region
 }
 
+// hasWitnessBesideStandby is isWitnessBesideStandby for a follower, which has only the record.
+func (g *group) hasWitnessBesideStandby() bool {
+	record := g.metadata.Record
+	return record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember().GetRegion() ==
+		record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetRegion()
+}
+
 // needsWitnessDuringBackfill reports whether the witness is to receive the log beside an incomplete
 // standby. In the standby's region, that second log would take the space of other groups' copies.
 func (o *owner) needsWitnessDuringBackfill() bool {
