@@ -132,10 +132,16 @@ func TestOpenDeviceReportsCause(t *testing.T) {
 		t.Fatalf("error is %v, expected not_found", err)
 	}
 	f.owner.backend.RemoveVolume("db")
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 	defer cancel()
-	_, err := f.client.OpenDevice(ctx, "db")
-	nbdtest.RequireError(t, err, nbd.ErrUnknownExport)
+	result := make(chan error, 1)
+	go func() {
+		_, err := f.client.OpenDevice(ctx, "db")
+		result <- err
+	}()
+	nbdtest.WaitUntil(t, "the attempt after the first refusal", func() bool { return f.owner.backend.GetRefusalCount() > 1 })
+	cancel()
+	nbdtest.RequireError(t, nbdtest.ReceiveValue(t, result), nbd.ErrUnknownExport)
 }
 
 func TestDeviceResendsInOrderToNewOwner(t *testing.T) {

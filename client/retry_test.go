@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -11,14 +12,17 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/grpc/test/bufconn"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/api/epochvol/v1/epochvolv1connect"
 	"github.com/epochvol/epochvol/internal/clock"
 	"github.com/epochvol/epochvol/internal/config"
+	"github.com/epochvol/epochvol/internal/network"
 	"github.com/epochvol/epochvol/internal/security"
 )
 
@@ -36,17 +40,25 @@ func newMockAdminHandler(handleCall adminCallHandler) http.Handler {
 }
 
 // newMockAdminClient serves each handler as one controller, and returns a client of them.
+// The connections are in memory, so that a test of timeouts can run in the virtual time of synctest.
 func newMockAdminClient(t *testing.T, retryTimeout time.Duration, handlers ...http.Handler) *Client {
 	t.Helper()
 	cluster := config.NewCluster()
-	for index, handler := range handlers {
-		server := httptest.NewServer(handler)
-		t.Cleanup(server.Close)
-		cluster.Controllers = append(cluster.Controllers, config.Controller{Name: fmt.Sprintf("controller-%d", index), APIAddress: server.Listener.Addr().String()})
+	for index := range handlers {
+		name := fmt.Sprintf("controller-%d", index)
+		cluster.Controllers = append(cluster.Controllers, config.Controller{Name: name, APIAddress: name + ".invalid:1"})
 	}
 	c, err := NewClient(cluster, WithRetryTimeout(retryTimeout))
 	if err != nil {
 		t.Fatal(err)
+	}
+	for index, handler := range handlers {
+		listener := bufconn.Listen(1 << 20)
+		server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: handler, ReadHeaderTimeout: time.Minute}}
+		server.Start()
+		t.Cleanup(server.Close)
+		dial := func(ctx context.Context, _, _ string) (net.Conn, error) { return listener.DialContext(ctx) }
+		c.controllers[index].httpClient.Transport = network.NewHTTPClientWithDialer(dial).Transport
 	}
 	t.Cleanup(c.Close)
 	return c
@@ -114,40 +126,46 @@ func TestRetriesKeepOneRequestID(t *testing.T) {
 }
 
 func TestAttemptForwardedToPausedLeaderIsRetried(t *testing.T) {
-	var callCount atomic.Int32
-	c := newMockAdminClient(t, time.Minute, newMockAdminHandler(func(ctx context.Context, request any) (connect.AnyResponse, error) {
-		if callCount.Add(1) == 1 {
-			return blockUntilCancelled(ctx, request)
+	synctest.Test(t, func(t *testing.T) {
+		var callCount atomic.Int32
+		c := newMockAdminClient(t, time.Minute, newMockAdminHandler(func(ctx context.Context, request any) (connect.AnyResponse, error) {
+			if callCount.Add(1) == 1 {
+				return blockUntilCancelled(ctx, request)
+			}
+			return answerStatus(ctx, request)
+		}))
+		if _, err := c.GetStatus(t.Context(), &epochvolv1.GetStatusRequest{}); err != nil {
+			t.Fatal(err)
 		}
-		return answerStatus(ctx, request)
-	}))
-	if _, err := c.GetStatus(t.Context(), &epochvolv1.GetStatusRequest{}); err != nil {
-		t.Fatal(err)
-	}
+	})
 }
 
 func TestErrorAnswerIsNotRetried(t *testing.T) {
-	var callCount atomic.Int32
-	c := newMockAdminClient(t, time.Minute, newMockAdminHandler(func(context.Context, any) (connect.AnyResponse, error) {
-		callCount.Add(1)
-		return nil, connect.NewError(connect.CodeNotFound, errors.New("no such volume"))
-	}))
-	if _, err := c.GetVolume(t.Context(), "db"); connect.CodeOf(err) != connect.CodeNotFound || callCount.Load() != 1 {
-		t.Fatalf("err=%v after %d calls, expected not_found after 1", err, callCount.Load())
-	}
+	synctest.Test(t, func(t *testing.T) {
+		var callCount atomic.Int32
+		c := newMockAdminClient(t, time.Minute, newMockAdminHandler(func(context.Context, any) (connect.AnyResponse, error) {
+			callCount.Add(1)
+			return nil, connect.NewError(connect.CodeNotFound, errors.New("no such volume"))
+		}))
+		if _, err := c.GetVolume(t.Context(), "db"); connect.CodeOf(err) != connect.CodeNotFound || callCount.Load() != 1 {
+			t.Fatalf("err=%v after %d calls, expected not_found after 1", err, callCount.Load())
+		}
+	})
 }
 
 func TestTimeoutNamesEachControllersFailure(t *testing.T) {
-	c := newMockAdminClient(t, 1500*time.Millisecond, newMockAdminHandler(answerUnavailable), newMockAdminHandler(blockUntilCancelled))
-	_, err := c.GetStatus(t.Context(), &epochvolv1.GetStatusRequest{})
-	if connect.CodeOf(err) != connect.CodeUnavailable {
-		t.Fatalf("err=%v, expected unavailable", err)
-	}
-	for _, expected := range []string{"controller-0", "election in progress", "controller-1", "no response"} {
-		if !strings.Contains(err.Error(), expected) {
-			t.Errorf("error %q lacks %q", err, expected)
+	synctest.Test(t, func(t *testing.T) {
+		c := newMockAdminClient(t, 1500*time.Millisecond, newMockAdminHandler(answerUnavailable), newMockAdminHandler(blockUntilCancelled))
+		_, err := c.GetStatus(t.Context(), &epochvolv1.GetStatusRequest{})
+		if connect.CodeOf(err) != connect.CodeUnavailable {
+			t.Fatalf("err=%v, expected unavailable", err)
 		}
-	}
+		for _, expected := range []string{"controller-0", "election in progress", "controller-1", "no response"} {
+			if !strings.Contains(err.Error(), expected) {
+				t.Errorf("error %q lacks %q", err, expected)
+			}
+		}
+	})
 }
 
 func TestUntrustedCertificateIsNotRetried(t *testing.T) {
@@ -183,59 +201,62 @@ func TestCancellationEndsCall(t *testing.T) {
 }
 
 func TestLongCallIsSentOnceAndOutlivesRetryTimeout(t *testing.T) {
-	t.Parallel()
-	const retryTimeout = 2 * time.Second
-	var verifyCount atomic.Int32
-	handler := newMockAdminHandler(func(ctx context.Context, request any) (connect.AnyResponse, error) {
-		if _, isVerify := request.(*epochvolv1.VerifyVolumeRequest); !isVerify {
-			return answerStatus(ctx, request)
+	synctest.Test(t, func(t *testing.T) {
+		const retryTimeout = 2 * time.Second
+		var verifyCount atomic.Int32
+		handler := newMockAdminHandler(func(ctx context.Context, request any) (connect.AnyResponse, error) {
+			if _, isVerify := request.(*epochvolv1.VerifyVolumeRequest); !isVerify {
+				return answerStatus(ctx, request)
+			}
+			verifyCount.Add(1)
+			clock.SleepFor(ctx, retryTimeout+time.Second)
+			return connect.NewResponse(&epochvolv1.VerifyVolumeResponse{IsIdentical: true}), nil
+		})
+		result, err := newMockAdminClient(t, retryTimeout, handler, handler, handler).VerifyVolume(t.Context(), &epochvolv1.VerifyVolumeRequest{})
+		if err != nil || !result.GetIsIdentical() || verifyCount.Load() != 1 {
+			t.Fatalf("result=%v err=%v after %d calls, expected success after 1", result, err, verifyCount.Load())
 		}
-		verifyCount.Add(1)
-		clock.SleepFor(ctx, retryTimeout+time.Second)
-		return connect.NewResponse(&epochvolv1.VerifyVolumeResponse{IsIdentical: true}), nil
 	})
-	result, err := newMockAdminClient(t, retryTimeout, handler, handler, handler).VerifyVolume(t.Context(), &epochvolv1.VerifyVolumeRequest{})
-	if err != nil || !result.GetIsIdentical() || verifyCount.Load() != 1 {
-		t.Fatalf("result=%v err=%v after %d calls, expected success after 1", result, err, verifyCount.Load())
-	}
 }
 
 func TestLongCallLeavesControllerThatPauses(t *testing.T) {
-	t.Parallel()
-	var isPaused atomic.Bool
-	pausingHandler := newMockAdminHandler(func(ctx context.Context, request any) (connect.AnyResponse, error) {
-		if _, isVerify := request.(*epochvolv1.VerifyVolumeRequest); isVerify || isPaused.Load() {
-			isPaused.Store(true)
-			return blockUntilCancelled(ctx, request)
+	synctest.Test(t, func(t *testing.T) {
+		var isPaused atomic.Bool
+		pausingHandler := newMockAdminHandler(func(ctx context.Context, request any) (connect.AnyResponse, error) {
+			if _, isVerify := request.(*epochvolv1.VerifyVolumeRequest); isVerify || isPaused.Load() {
+				isPaused.Store(true)
+				return blockUntilCancelled(ctx, request)
+			}
+			return answerStatus(ctx, request)
+		})
+		successorHandler := newMockAdminHandler(func(ctx context.Context, request any) (connect.AnyResponse, error) {
+			if !isPaused.Load() {
+				return answerUnavailable(ctx, request)
+			}
+			if _, isVerify := request.(*epochvolv1.VerifyVolumeRequest); isVerify {
+				return connect.NewResponse(&epochvolv1.VerifyVolumeResponse{Sequence: 7}), nil
+			}
+			return answerStatus(ctx, request)
+		})
+		result, err := newMockAdminClient(t, time.Minute, pausingHandler, successorHandler).VerifyVolume(t.Context(), &epochvolv1.VerifyVolumeRequest{})
+		if err != nil || result.GetSequence() != 7 {
+			t.Fatalf("result=%v err=%v, expected the successor's answer", result, err)
 		}
-		return answerStatus(ctx, request)
 	})
-	successorHandler := newMockAdminHandler(func(ctx context.Context, request any) (connect.AnyResponse, error) {
-		if !isPaused.Load() {
-			return answerUnavailable(ctx, request)
-		}
-		if _, isVerify := request.(*epochvolv1.VerifyVolumeRequest); isVerify {
-			return connect.NewResponse(&epochvolv1.VerifyVolumeResponse{Sequence: 7}), nil
-		}
-		return answerStatus(ctx, request)
-	})
-	result, err := newMockAdminClient(t, time.Minute, pausingHandler, successorHandler).VerifyVolume(t.Context(), &epochvolv1.VerifyVolumeRequest{})
-	if err != nil || result.GetSequence() != 7 {
-		t.Fatalf("result=%v err=%v, expected the successor's answer", result, err)
-	}
 }
 
 func TestLongCallStopsAtRetryTimeout(t *testing.T) {
-	t.Parallel()
-	c := newMockAdminClient(t, time.Second, newMockAdminHandler(func(ctx context.Context, request any) (connect.AnyResponse, error) {
-		if _, isPromotion := request.(*epochvolv1.PromoteVolumeRequest); isPromotion {
-			return answerUnavailable(ctx, request)
+	synctest.Test(t, func(t *testing.T) {
+		c := newMockAdminClient(t, time.Second, newMockAdminHandler(func(ctx context.Context, request any) (connect.AnyResponse, error) {
+			if _, isPromotion := request.(*epochvolv1.PromoteVolumeRequest); isPromotion {
+				return answerUnavailable(ctx, request)
+			}
+			return answerStatus(ctx, request)
+		}))
+		if _, err := c.PromoteVolume(t.Context(), &epochvolv1.PromoteVolumeRequest{}); connect.CodeOf(err) != connect.CodeUnavailable {
+			t.Fatalf("err=%v, expected unavailable", err)
 		}
-		return answerStatus(ctx, request)
-	}))
-	if _, err := c.PromoteVolume(t.Context(), &epochvolv1.PromoteVolumeRequest{}); connect.CodeOf(err) != connect.CodeUnavailable {
-		t.Fatalf("err=%v, expected unavailable", err)
-	}
+	})
 }
 
 func TestWaitUntilMovedOmitsDeletedVolume(t *testing.T) {
@@ -256,19 +277,20 @@ func TestWaitUntilMovedOmitsDeletedVolume(t *testing.T) {
 }
 
 func TestCallThatReportsProgressIsNotHedged(t *testing.T) {
-	t.Parallel()
-	delays := callDelays{hedge: initialAttemptTimeout, retry: minimumRetryDelay}
-	var callCount atomic.Int32
-	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		callCount.Add(1)
-		for startTime := time.Now(); time.Since(startTime) < delays.hedge*3/2; time.Sleep(20 * time.Millisecond) {
-			writer.WriteHeader(http.StatusProcessing)
+	synctest.Test(t, func(t *testing.T) {
+		delays := callDelays{hedge: initialAttemptTimeout, retry: minimumRetryDelay}
+		var callCount atomic.Int32
+		handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			callCount.Add(1)
+			for startTime := time.Now(); time.Since(startTime) < delays.hedge*3/2; time.Sleep(20 * time.Millisecond) {
+				writer.WriteHeader(http.StatusProcessing)
+			}
+			newMockAdminHandler(answerStatus).ServeHTTP(writer, request)
+		})
+		c := newMockAdminClient(t, time.Minute, handler, handler, handler)
+		_, err := callHedgedWithDelays(t.Context(), c, delays, adminService.GetStatus, &epochvolv1.GetStatusRequest{})
+		if err != nil || callCount.Load() != 1 {
+			t.Fatalf("err=%v after %d calls, expected an answer to one call", err, callCount.Load())
 		}
-		newMockAdminHandler(answerStatus).ServeHTTP(writer, request)
 	})
-	c := newMockAdminClient(t, time.Minute, handler, handler, handler)
-	_, err := callHedgedWithDelays(t.Context(), c, delays, adminService.GetStatus, &epochvolv1.GetStatusRequest{})
-	if err != nil || callCount.Load() != 1 {
-		t.Fatalf("err=%v after %d calls, expected an answer to one call", err, callCount.Load())
-	}
 }

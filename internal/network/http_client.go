@@ -32,13 +32,15 @@ func (n *Network) GetURL(address string) string {
 // It uses HTTP/1.1, in which a call that times out closes its connection. With HTTP/2, later calls
 // would share a connection that a partition has left in retransmission backoff.
 func (n *Network) NewHTTPClient(server security.Identity, region string) *http.Client {
+	return NewHTTPClientWithDialer(func(ctx context.Context, _, address string) (net.Conn, error) {
+		return n.DialAddress(ctx, server, region, address)
+	})
+}
+
+// NewHTTPClientWithDialer is NewHTTPClient for the connections that dial returns.
+func NewHTTPClientWithDialer(dial func(ctx context.Context, network, address string) (net.Conn, error)) *http.Client {
 	return &http.Client{
-		Transport: &hostTransports{
-			transports: make(map[string]*http.Transport),
-			dial: func(ctx context.Context, _, address string) (net.Conn, error) {
-				return n.DialAddress(ctx, server, region, address)
-			},
-		},
+		Transport:     &hostTransports{transports: make(map[string]*http.Transport), dial: dial},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 }

@@ -21,9 +21,10 @@ const waitTimeout = 30 * time.Second
 
 // Backend serves Volumes by name. Its methods are safe for concurrent use.
 type Backend struct {
-	mutex   sync.Mutex
-	volumes map[string]*Volume
-	exports map[*export]struct{}
+	mutex        sync.Mutex
+	volumes      map[string]*Volume
+	exports      map[*export]struct{}
+	refusalCount int
 }
 
 // NewBackend returns a backend without volumes.
@@ -66,6 +67,13 @@ func (b *Backend) GetClients() []nbd.ClientInfo {
 	return clients
 }
 
+// GetRefusalCount returns how many connections have asked for an unknown name.
+func (b *Backend) GetRefusalCount() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.refusalCount
+}
+
 func (b *Backend) ListExports(context.Context, nbd.ClientInfo) ([]string, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -77,6 +85,7 @@ func (b *Backend) OpenExport(_ context.Context, name string, client nbd.ClientIn
 	defer b.mutex.Unlock()
 	volume := b.volumes[name]
 	if volume == nil {
+		b.refusalCount++
 		return nil, fmt.Errorf("%w: no volume is named %q", nbd.ErrUnknownExport, name)
 	}
 	for other := range b.exports {
