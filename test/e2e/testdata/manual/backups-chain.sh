@@ -1,4 +1,4 @@
-# The setup of backups.md in TestIncrementalBackupChain.
+# The setup of backups.md in the tests that repeat its blocks.
 
 # create_changed_snapshot NUMBER overwrites old data, adds new data, and trims or grows the volume.
 create_changed_snapshot() {
@@ -17,12 +17,13 @@ create_changed_snapshot() {
 check_increment() {
   local relayed_bytes file_bytes max_bytes=$((256 << 10))
   relayed_bytes=$(sed -n 's/^wchar: //p' "/proc/$!/io")
-  file_bytes=$(stat --format %s "$SNAPSHOT.qcow2")
+  file_bytes=$(stat --format %s "$BACKUP.qcow2")
   echo "$SNAPSHOT: relayed_bytes=$relayed_bytes file_bytes=$file_bytes"
   ((relayed_bytes < max_bytes && file_bytes < max_bytes)) &&
     [ "$(stat --format %s restored.raw)" = "$(nbdinfo --size "$SOURCE")" ] &&
     qemu-img compare -f raw -F raw restored.raw "$SOURCE" &&
-    epochvol snapshot delete db "$BASE" --yes
+    epochvol snapshot delete db "$BASE" --yes &&
+    kill $! && wait $!
 }
 
 epochvol volume create db --size 5GiB --region east

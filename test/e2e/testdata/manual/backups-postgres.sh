@@ -7,10 +7,10 @@ get_uri() { echo "$(epochvol "$@")?tls-certificates=$CERTIFICATES"; }
 check_backup() {
   local relayed_bytes changed_bytes stored_bytes full_bytes max_protocol_bytes=32768
   relayed_bytes=$(sed -n 's/^wchar: //p' "/proc/$!/io")
-  changed_bytes=$(awk '$3 == 1 { sum += $2 } END { print sum }' changes.txt)
+  changed_bytes=$(nbdinfo --map=qemu:dirty-bitmap:monday "$SOURCE" | awk '$3 == 1 { sum += $2 } END { print sum }')
   # A changed block of zeros is sent as a hole, and is stored without data.
-  stored_bytes=$(($(qemu-img map tuesday.qcow2 | awk '$4 == "tuesday.qcow2" { printf "%s + ", $2 }') 0))
-  full_bytes=$(du --block-size 1 monday.raw | cut -f1)
+  stored_bytes=$(($(qemu-img map "$BACKUP.qcow2" | awk -v file="$BACKUP.qcow2" '$4 == file { printf "%s + ", $2 }') 0))
+  full_bytes=$(du --block-size 1 "$BASE_BACKUP.raw" | cut -f1)
   echo "relayed_bytes=$relayed_bytes changed_bytes=$changed_bytes stored_bytes=$stored_bytes full_bytes=$full_bytes"
   ((stored_bytes > 0 && relayed_bytes >= stored_bytes && relayed_bytes < changed_bytes + max_protocol_bytes)) &&
     ((changed_bytes < full_bytes / 50)) &&
