@@ -31,19 +31,24 @@ func (g *blockedGroup) listNames() (names []string) {
 	return names
 }
 
-// isRecoveryBlocked is false for a blocked move or flush, whose owner still reports its lag.
-func isRecoveryBlocked(volume *epochvolv1.Volume) bool {
-	return volume.GetBlockedReason() != "" && !volume.GetIsServing() && volume.LagSeconds == nil
-}
-
-func listBlockedGroups(ctx context.Context, admin *client.Client) (groups []*blockedGroup, err error) {
+// listBlockedGroups also returns the volumes that have no owner although no recovery is blocked yet.
+func listBlockedGroups(
+	ctx context.Context, admin *client.Client,
+) (groups []*blockedGroup, pendingNames []string, err error) {
 	response, err := admin.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{})
 	if err != nil {
-		return nil, fmt.Errorf("list volumes: %w", err)
+		return nil, nil, fmt.Errorf("list volumes: %w", err)
 	}
 	groupsByName := map[string]*blockedGroup{}
 	for _, volume := range response.GetVolumes() {
-		if !isRecoveryBlocked(volume) {
+		switch volume.GetRecoveryState() {
+		case "":
+			return nil, nil, errors.New("the active controller runs an earlier release, which does not report whether " +
+				"a recovery is blocked: upgrade it, or promote each volume by its name")
+		case "pending":
+			pendingNames = append(pendingNames, volume.GetName())
+		}
+		if volume.GetRecoveryState() != "blocked" {
 			continue
 		}
 		group := groupsByName[volume.GetGroup()]
@@ -54,7 +59,7 @@ func listBlockedGroups(ctx context.Context, admin *client.Client) (groups []*blo
 		}
 		group.volumes = append(group.volumes, volume)
 	}
-	return groups, nil
+	return groups, pendingNames, nil
 }
 
 // callPromotions previews or promotes each group, never with force, and returns those that succeeded.
@@ -90,7 +95,7 @@ func (a *application) callPromotions(
 func (a *application) omitRecoveredGroups(
 	ctx context.Context, admin *client.Client, groups []*blockedGroup,
 ) (remaining []*blockedGroup, err error) {
-	current, err := listBlockedGroups(ctx, admin)
+	current, _, err := listBlockedGroups(ctx, admin)
 	if err != nil {
 		return nil, err
 	}
@@ -125,11 +130,11 @@ func (a *application) confirmPromotions(ctx context.Context, groups []*blockedGr
 	return a.requestConfirmation(ctx, isPreconfirmed, "Promote "+formatQuantity(volumeCount, "volume")+"?")
 }
 
-// promoteBlockedVolumes fails unless it could promote every blocked volume. It promotes the others even then.
+// promoteBlockedVolumes fails unless it could promote every volume that has no owner. It promotes the others even then.
 func (a *application) promoteBlockedVolumes(
 	ctx context.Context, admin *client.Client, wait *waitFlags, isPreconfirmed, isJSON bool,
 ) error {
-	groups, err := listBlockedGroups(ctx, admin)
+	groups, pendingNames, err := listBlockedGroups(ctx, admin)
 	if err != nil {
 		return err
 	}
@@ -147,6 +152,11 @@ func (a *application) promoteBlockedVolumes(
 	if names := slices.Concat(refusedNames, failedNames); len(names) > 0 {
 		promotionErr = fmt.Errorf("%s could not be promoted: %s",
 			formatQuantity(len(names), "volume"), summarizeNames(names, len(names)))
+	}
+	if len(pendingNames) > 0 {
+		promotionErr = errors.Join(promotionErr, fmt.Errorf("%s without an owner did not count as blocked, since the owner "+
+			"may return or be replaced without loss: %s. Repeat the command after node_timeout",
+			formatQuantity(len(pendingNames), "volume"), summarizeNames(pendingNames, len(pendingNames))))
 	}
 	var names []string
 	var reports []*epochvolv1.Failover

@@ -43,3 +43,19 @@ func TestPromotionPreviewShowsUnavailableReason(t *testing.T) {
 		t.Errorf("the preview is %q, expected it to contain %q", notices.String(), expected)
 	}
 }
+
+func TestPromotionOfBlockedVolumesSelectsByRecoveryState(t *testing.T) {
+	mock := startMockAdminCluster(t)
+	answerCall[epochvolv1.PromoteVolumeRequest](mock, &epochvolv1.PromoteVolumeResponse{})
+	mock.answerVolumeStates(&epochvolv1.Volume{Name: "db", BlockedReason: "a new witness waits", RecoveryState: "pending"})
+	mock.runCommand("volume promote --blocked --yes --no-wait", "", 1, "did not count as blocked", "db")
+	mock.answerVolumeStates(&epochvolv1.Volume{Name: "db", BlockedReason: "a new witness waits"})
+	mock.expectFailure("volume promote --blocked --yes --no-wait", "earlier release")
+	mock.answerVolumeStates(&epochvolv1.Volume{Name: "db", BlockedReason: "a move waits", RecoveryState: "none"})
+	mock.expectSuccess("volume promote --blocked --yes --no-wait", "Promoted 0 volumes")
+	if requests := getRequests[*epochvolv1.PromoteVolumeRequest](mock); len(requests) != 0 {
+		t.Fatalf("the command sent %v, expected no promotion", requests)
+	}
+	mock.answerVolumeStates(&epochvolv1.Volume{Name: "db", BlockedReason: "recovery waits", RecoveryState: "blocked"})
+	mock.expectSuccess("volume promote --blocked --yes --no-wait", "Promoted 1 volume")
+}

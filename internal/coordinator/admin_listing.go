@@ -120,7 +120,7 @@ func (c *Coordinator) describeVolume(g *group, volume *wire.VolumeRecord, now ti
 	described.UsedBytes, described.CorruptBlockCount = g.getUsedBytes(volume), status.GetDamage().GetBlockCount()
 	described.Attachments = convertAttachments(volume.Attachments)
 	described.AttachmentVersion, described.RestoreSource = new(volume.AttachmentVersion), volume.RestoreSource
-	described.Origin = volume.Origin
+	described.Origin, described.RecoveryState = volume.Origin, c.getRecoveryState(g, now)
 	if record.PendingClone != nil {
 		described.IsServing, described.IsCloning = false, true
 	}

@@ -124,7 +124,7 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 		if g.blockedReason != "" {
 			firstBlocked = g
 			blockedGroupCount++
-			if status == nil || status.IsSealed {
+			if c.getRecoveryState(g, now) == recoveryStateBlocked {
 				ownerlessGroupCount++
 			}
 			for _, name := range record.ListNodes() {

@@ -134,8 +134,8 @@ type group struct {
 	isMoveQueued  bool
 	retryTime     time.Duration
 	blockedReason string
-	// blockedEpoch is the last one whose recovery has ended with a blockedError.
-	blockedEpoch uint64
+	// recoveryFailure is the worst result of a recovery since the epoch began or its owner last reported.
+	recoveryFailure recoveryFailure
 	// snapshotExpiries has, by ID, when the request of a snapshot for clones no longer needs it.
 	snapshotExpiries map[uint64]time.Duration
 	// blockedNodes and areFollowersSteady are results of the last reconcileFollowers.
@@ -436,7 +436,7 @@ func (c *Coordinator) applyGroup(name string, event quorum.Event) error {
 		}
 		g.floor, g.status, g.standbyFailTime, g.mirrorFailTime = 0, nil, 0, 0
 		g.blockedReason, g.completedCandidate, g.detection = "", nil, nil
-		g.spaceRefusals, g.unfinishedFetchTime = nil, 0
+		g.spaceRefusals, g.unfinishedFetchTime, g.recoveryFailure = nil, 0, recoveryFailureNone
 	}
 	if !slices.EqualFunc(record.Volumes, g.record.GetVolumes(), func(a, b *wire.VolumeRecord) bool { return proto.Equal(a, b) }) {
 		g.volumesVersion = record.Version

@@ -53,7 +53,7 @@ func (c *Coordinator) areCloneReplicasReady(
 // or nil.
 func (c *Coordinator) planCloneAbandonment(g *group, cause recoveryCause) *wire.GroupRecord {
 	isKept := func(volume *wire.VolumeRecord) bool { return !volume.IsDeleting() }
-	if g.record.PendingClone == nil || cause == causeNone || g.blockedEpoch != g.record.Epoch ||
+	if g.record.PendingClone == nil || cause == causeNone || g.recoveryFailure != recoveryFailureBlocked ||
 		!slices.ContainsFunc(g.record.Volumes, isKept) {
 		return nil
 	}

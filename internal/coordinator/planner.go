@@ -104,7 +104,10 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 		if g.isBusy || now < g.retryTime {
 			continue
 		}
-		cause := c.findRecoveryCause(g, now)
+		cause, status := c.findRecoveryCause(g, now), c.getStatus(g, now)
+		if status == nil && g.recoveryFailure == recoveryFailureNone {
+			g.blockedReason = "" // It was derived from the status that has expired.
+		}
 		if next := cmp.Or(c.planCloneAbandonment(g, cause), c.planDetection(g, cause, now), c.planUncomparedCandidate(g)); next != nil {
 			changed, transactions = append(changed, g), append(transactions, createGroupPut(next))
 			continue
@@ -122,11 +125,10 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 			}
 			continue
 		}
-		status := c.getStatus(g, now)
 		if status == nil {
 			continue
 		}
-		g.blockedReason = ""
+		g.blockedReason, g.recoveryFailure = "", recoveryFailureNone
 		if !status.IsServing {
 			g.blockedReason = c.describeLeaseWait(g.record)
 		}

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -79,7 +80,7 @@ func (c *Coordinator) prefetchCopies(task *eventloop.Task, n *node, takeovers []
 			ready = append(ready, r)
 		default:
 			g.unfinishedFetchTime = now
-			g.blockedReason = fmt.Sprintf("recovery waits for the copy on node %s: %v", n.record.Name, err)
+			g.recordRecoveryFailure(errors.New("recovery waits for the copy on node " + n.record.Name + ": " + err.Error()))
 		}
 	}
 	c.stateChanged.NotifyWaiters()

@@ -134,12 +134,12 @@ func (c *Coordinator) finishRecoveries(recoveries []*recovery) {
 		case r.cause == causePromote || r.group.record.Epoch != r.record.Epoch:
 		default:
 			if _, isBlocked := errors.AsType[*blockedError](r.err); isBlocked {
-				r.group.retryTime, r.group.blockedEpoch = c.getTime()+retryInterval, r.record.Epoch
+				r.group.retryTime = c.getTime() + retryInterval
 			}
 			if r.group.blockedReason != r.err.Error() {
 				failed = append(failed, r)
 			}
-			r.group.blockedReason = r.err.Error()
+			r.group.recordRecoveryFailure(r.err)
 			c.activateGroup(r.group)
 		}
 	}

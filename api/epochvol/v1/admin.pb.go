@@ -67,6 +67,9 @@ type Volume struct {
 	TargetRegion string `protobuf:"bytes,23,opt,name=target_region,json=targetRegion,proto3" json:"target_region,omitempty"`
 	// Why a recovery or a move cannot proceed, or empty.
 	BlockedReason string `protobuf:"bytes,24,opt,name=blocked_reason,json=blockedReason,proto3" json:"blocked_reason,omitempty"`
+	// "none": the owner's node answers, and needs no replacement. "pending": it may still return, or
+	// the cluster is replacing it. "blocked": a recovery has failed, and waits for a node or an operator.
+	RecoveryState string `protobuf:"bytes,410,opt,name=recovery_state,json=recoveryState,proto3" json:"recovery_state,omitempty"`
 	// Present while the standby is being backfilled.
 	Backfill *Backfill `protobuf:"bytes,25,opt,name=backfill,proto3" json:"backfill,omitempty"`
 	// Bytes of block data that the standby's process has received by backfill for this group.
@@ -331,6 +334,13 @@ func (x *Volume) GetTargetRegion() string {
 func (x *Volume) GetBlockedReason() string {
 	if x != nil {
 		return x.BlockedReason
+	}
+	return ""
+}
+
+func (x *Volume) GetRecoveryState() string {
+	if x != nil {
+		return x.RecoveryState
 	}
 	return ""
 }
@@ -5879,7 +5889,7 @@ var File_epochvol_v1_admin_proto protoreflect.FileDescriptor
 
 const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x18epochvol/v1/events.proto\x1a\x17epochvol/v1/stats.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9a\x10\n" +
+	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x18epochvol/v1/events.proto\x1a\x17epochvol/v1/stats.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc2\x10\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uri\x18\x02 \x01(\tR\x03uri\x12\x16\n" +
@@ -5916,7 +5926,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\rlast_sequence\x18\x15 \x01(\x04R\flastSequence\x12-\n" +
 	"\x12confirmed_sequence\x18\x16 \x01(\x04R\x11confirmedSequence\x12#\n" +
 	"\rtarget_region\x18\x17 \x01(\tR\ftargetRegion\x12%\n" +
-	"\x0eblocked_reason\x18\x18 \x01(\tR\rblockedReason\x121\n" +
+	"\x0eblocked_reason\x18\x18 \x01(\tR\rblockedReason\x12&\n" +
+	"\x0erecovery_state\x18\x9a\x03 \x01(\tR\rrecoveryState\x121\n" +
 	"\bbackfill\x18\x19 \x01(\v2\x15.epochvol.v1.BackfillR\bbackfill\x12)\n" +
 	"\x10backfilled_bytes\x18\x1a \x01(\x04R\x0fbackfilledBytes\x12'\n" +
 	"\x05forks\x18\x1b \x03(\v2\x11.epochvol.v1.ForkR\x05forks\x12\x0e\n" +
