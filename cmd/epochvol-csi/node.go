@@ -20,7 +20,8 @@ func newNodeCommand(logger *slog.Logger) *cobra.Command {
 	command := &cobra.Command{Use: "node", Short: "Attach and mount volumes for the kubelet", Args: cobra.NoArgs}
 	flags := command.Flags()
 	nodeName := flags.String("node-name", "", "`name` of this Kubernetes node (required)")
-	directory := flags.String("dir", "/var/lib/epochvol-attach", "`directory` of this node's 'epochvol attachment serve'")
+	directory := flags.String("dir", "/var/lib/epochvol-attach",
+		"`directory` of this node's 'epochvol attachment serve', whose devices are released unless they are mounted")
 	socketPath := flags.String("socket", "/var/lib/kubelet/plugins/"+csi.DriverName+".sock",
 		"`path` of the CSI socket, which must be the same for the kubelet")
 	registrationPath := flags.String("registration-socket", "/var/lib/kubelet/plugins_registry/"+csi.DriverName+".sock",
@@ -31,7 +32,9 @@ func newNodeCommand(logger *slog.Logger) *cobra.Command {
 		}
 		group, ctx := errgroup.WithContext(command.Context())
 		server := csi.NewServer(logger)
-		spec.RegisterNodeServer(server, csi.NewNode(*nodeName, *directory, logger))
+		node := csi.NewNode(*nodeName, *directory, logger)
+		spec.RegisterNodeServer(server, node)
+		go node.ReleaseUnusedAttachments(ctx)
 		registration.RegisterRegistrationServer(server, registrar{socketPath: *socketPath, group: group})
 		group.Go(func() error { return serveSockets(ctx, server, *socketPath, *registrationPath) })
 		return group.Wait()

@@ -14,19 +14,27 @@ type volumeLocks struct {
 	holders sync.Map
 }
 
+// tryLockVolume returns unlockVolume if the lock was free, and otherwise a channel that its unlock closes.
+func (l *volumeLocks) tryLockVolume(name string) (unlockVolume func(), holder <-chan struct{}) {
+	unlocked := make(chan struct{})
+	if existing, isHeld := l.holders.LoadOrStore(name, unlocked); isHeld {
+		return nil, existing.(chan struct{})
+	}
+	return func() {
+		l.holders.Delete(name)
+		close(unlocked)
+	}, nil
+}
+
 // lockVolume returns an error with codes.Aborted if ctx ends before the lock is free.
 func (l *volumeLocks) lockVolume(ctx context.Context, name string) (unlockVolume func(), _ error) {
-	unlocked := make(chan struct{})
 	for {
-		holder, isHeld := l.holders.LoadOrStore(name, unlocked)
-		if !isHeld {
-			return func() {
-				l.holders.Delete(name)
-				close(unlocked)
-			}, nil
+		unlockVolume, holder := l.tryLockVolume(name)
+		if unlockVolume != nil {
+			return unlockVolume, nil
 		}
 		select {
-		case <-holder.(chan struct{}):
+		case <-holder:
 		case <-ctx.Done():
 			return nil, status.Errorf(codes.Aborted, "an earlier call for volume %s is still in progress", name)
 		}

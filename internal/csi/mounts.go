@@ -30,19 +30,24 @@ type mount struct {
 func listMounts(isSelected func(mount) bool) (mounts []mount, _ error) {
 	entries, err := mountinfo.GetMounts(nil)
 	for _, entry := range entries {
-		listed := mount{
-			path: entry.Mountpoint, sourcePath: entry.Source, filesystemType: entry.FSType,
-			isReadOnly: hasReadOnlyOption(entry.Options),
-		}
-		if entry.FSType == "devtmpfs" {
-			listed.sourcePath, listed.filesystemType = filepath.Join("/dev", entry.Root), ""
-		}
-		listed.devicePath = cmp.Or(blockformat.FindBackingDevice(listed.sourcePath), listed.sourcePath)
-		if isSelected(listed) {
+		if listed := convertMount(entry); isSelected(listed) {
 			mounts = append(mounts, listed)
 		}
 	}
 	return mounts, err
+}
+
+func convertMount(entry *mountinfo.Info) mount {
+	converted := mount{
+		path: entry.Mountpoint, sourcePath: entry.Source, filesystemType: entry.FSType,
+		isReadOnly: hasReadOnlyOption(entry.Options),
+	}
+	if entry.FSType == "devtmpfs" {
+		// The host's udev can unlink the file of a mapping after the bind mount, which still works.
+		converted.sourcePath, converted.filesystemType = filepath.Join("/dev", strings.TrimSuffix(entry.Root, "//deleted")), ""
+	}
+	converted.devicePath = cmp.Or(blockformat.FindBackingDevice(converted.sourcePath), converted.sourcePath)
+	return converted
 }
 
 func hasReadOnlyOption(options ...string) bool {

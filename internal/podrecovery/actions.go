@@ -1,9 +1,9 @@
 package podrecovery
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
-	"fmt"
 
 	corev1 "k8s.io/api/core/v1"
 	policyv1 "k8s.io/api/policy/v1"
@@ -25,28 +25,49 @@ var eventReasons = map[actionKind]string{
 // executeAction is safe to repeat. Each change of a pod is conditional on its UID, because the
 // replacement of a StatefulSet's pod has the same name.
 func (c *Controller) executeAction(ctx context.Context, next action) error {
-	for _, name := range next.fencedNames {
-		if _, err := c.cluster.ReleaseHost(ctx, name, next.host); err != nil {
-			return fmt.Errorf("fence host %s from volume %s: %w", next.host, name, err)
+	isFencing := next.kind == actionForceDelete || next.kind == actionRelease
+	if isFencing {
+		if err := c.executeFences(ctx, next); err != nil {
+			return err
 		}
 	}
 	err := c.changeObject(ctx, next)
 	if apierrors.IsNotFound(err) {
 		return nil
 	}
-	if err != nil || next.message == "" {
+	if err != nil || next.message == "" || isFencing {
 		return err
 	}
 	eventType := corev1.EventTypeWarning
 	if next.kind == actionEvict {
 		eventType = corev1.EventTypeNormal
 	}
-	if next.pod != nil {
-		c.recorder.Event(next.pod, eventType, eventReasons[next.kind], next.message)
-	} else if claim := next.persistentVolume.Spec.ClaimRef; claim != nil {
-		c.recorder.Event(claim, eventType, eventReasons[next.kind], next.message)
-	}
+	c.recorder.Event(next.getEventSubject(), eventType, eventReasons[next.kind], next.message)
 	return nil
+}
+
+// getEventSubject returns the pod, the claim, or a PersistentVolume that has no claim.
+func (a action) getEventSubject() *corev1.ObjectReference {
+	switch {
+	case a.pod != nil:
+		return &corev1.ObjectReference{APIVersion: "v1", Kind: "Pod", Namespace: a.pod.Namespace, Name: a.pod.Name, UID: a.pod.UID}
+	case a.persistentVolume.Spec.ClaimRef != nil:
+		return a.persistentVolume.Spec.ClaimRef
+	}
+	return &corev1.ObjectReference{
+		APIVersion: "v1", Kind: "PersistentVolume", Name: a.persistentVolume.Name, UID: a.persistentVolume.UID,
+	}
+}
+
+// createWarningEvent returns an Event without a name, for a caller that the recorder must not drop.
+func createWarningEvent(subject *corev1.ObjectReference, reason, message string) *corev1.Event {
+	now := metav1.Now()
+	return &corev1.Event{
+		ObjectMeta:     metav1.ObjectMeta{Namespace: cmp.Or(subject.Namespace, metav1.NamespaceDefault)},
+		InvolvedObject: *subject, Source: corev1.EventSource{Component: componentName},
+		Type: corev1.EventTypeWarning, Reason: reason, Message: message,
+		FirstTimestamp: now, LastTimestamp: now, Count: 1,
+	}
 }
 
 func (c *Controller) changeObject(ctx context.Context, next action) error {
@@ -63,9 +84,17 @@ func (c *Controller) changeObject(ctx context.Context, next action) error {
 	case actionForceDelete:
 		return c.deletePod(ctx, next.pod, 0)
 	case actionRecordHost:
-		return c.annotateVolume(ctx, next.persistentVolume, hostAnnotation, next.host)
+		annotations := object{hostAnnotation: next.host}
+		if next.device != nil {
+			encoded, err := json.Marshal(next.device)
+			if err != nil {
+				return err
+			}
+			annotations[deviceAnnotation] = string(encoded)
+		}
+		return c.annotateVolume(ctx, next.persistentVolume, annotations)
 	case actionRecordRegion:
-		return c.annotateVolume(ctx, next.persistentVolume, unschedulableAnnotation, next.placement.Region)
+		return c.annotateVolume(ctx, next.persistentVolume, object{unschedulableAnnotation: next.placement.Region})
 	case actionWarn, actionRelease:
 	}
 	return nil
@@ -106,8 +135,8 @@ func (c *Controller) placePod(ctx context.Context, pod *corev1.Pod, next placeme
 	return err
 }
 
-func (c *Controller) annotateVolume(ctx context.Context, target *corev1.PersistentVolume, key, value string) error {
-	patch, err := json.Marshal(object{"metadata": object{"uid": target.UID, "annotations": object{key: value}}})
+func (c *Controller) annotateVolume(ctx context.Context, target *corev1.PersistentVolume, annotations object) error {
+	patch, err := json.Marshal(object{"metadata": object{"uid": target.UID, "annotations": annotations}})
 	if err != nil {
 		return err
 	}

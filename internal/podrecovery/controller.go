@@ -49,7 +49,8 @@ const (
 type Cluster interface {
 	ListVolumes(context.Context, *epochvolv1.ListVolumesRequest) (*epochvolv1.ListVolumesResponse, error)
 	ListFailovers(context.Context, *epochvolv1.ListFailoversRequest) (*epochvolv1.ListFailoversResponse, error)
-	ReleaseHost(ctx context.Context, name, host string) (hadAttachment bool, _ error)
+	GetVolume(ctx context.Context, name string) (*epochvolv1.Volume, error)
+	ChangeAttachments(context.Context, *epochvolv1.AttachmentChange) (attachmentVersion uint64, _ error)
 }
 
 // Options configures RunController.
@@ -70,6 +71,8 @@ type Controller struct {
 	options   Options
 	cluster   Cluster
 	api       kubernetes.Interface
+	eventAPI  kubernetes.Interface
+	leaseAPI  kubernetes.Interface
 	recorder  record.EventRecorder
 	informers *informers
 	// latestState is that of the last pass, or nil before the first.
@@ -78,17 +81,17 @@ type Controller struct {
 
 // RunController returns nil once ctx ends. A replica that loses the leader's Lease campaigns again.
 func RunController(ctx context.Context, options Options) error {
-	// Thousands of actions must delay neither the renewal of the leader's Lease nor their own Events.
+	// Thousands of actions must delay neither the requests for Leases nor their own Events.
 	api, actionErr := options.OpenAPI()
-	electionAPI, electionErr := options.OpenAPI()
+	leaseAPI, leaseErr := options.OpenAPI()
 	eventAPI, eventErr := options.OpenAPI()
-	if err := errors.Join(actionErr, electionErr, eventErr); err != nil {
+	if err := errors.Join(actionErr, leaseErr, eventErr); err != nil {
 		return err
 	}
 	broadcaster := record.NewBroadcaster(record.WithContext(ctx))
 	broadcaster.StartRecordingToSink(&coreclient.EventSinkImpl{Interface: eventAPI.CoreV1().Events("")})
 	c := &Controller{
-		options: options, cluster: options.Cluster, api: api,
+		options: options, cluster: options.Cluster, api: api, eventAPI: eventAPI, leaseAPI: leaseAPI,
 		recorder: broadcaster.NewRecorder(scheme.Scheme, corev1.EventSource{Component: componentName}),
 	}
 	server, certificatePEM, err := c.newWebhookServer()
@@ -101,7 +104,7 @@ func RunController(ctx context.Context, options Options) error {
 	elector, err := leaderelection.NewLeaderElector(leaderelection.LeaderElectionConfig{
 		Lock: &resourcelock.LeaseLock{
 			LeaseMeta: metav1.ObjectMeta{Namespace: options.Namespace, Name: componentName},
-			Client:    electionAPI.CoordinationV1(),
+			Client:    leaseAPI.CoordinationV1(),
 			LockConfig: resourcelock.ResourceLockConfig{
 				Identity: fmt.Sprintf("%s-%x", options.WebhookAddress.Addr(), client.GenerateID()),
 			},
@@ -143,7 +146,7 @@ func (c *Controller) runLeader(ctx context.Context, certificatePEM []byte) {
 		s := c.informers.readState()
 		s.webhookStartTime, s.volumes = webhookStartTime, c.listVolumes(ctx, s)
 		c.latestState.Store(s)
-		for _, next := range actions.startDueActions(planActions(s), time.Now()) {
+		for _, next := range actions.startDueActions(c.planConfirmedActions(ctx, s), time.Now()) {
 			go func() {
 				// The timeout includes the wait for a slot, so that no action runs on an old state.
 				hasSucceeded := c.runStep(ctx, next.getKey(), func(ctx context.Context) error {

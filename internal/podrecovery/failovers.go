@@ -76,13 +76,8 @@ func (c *Controller) reportVolumeFailovers(
 			continue
 		}
 		hasChanged = true
-		now := metav1.Now()
-		event := &corev1.Event{
-			ObjectMeta:     metav1.ObjectMeta{GenerateName: persistentVolume.Name + "-", Namespace: claim.Namespace},
-			InvolvedObject: *claim, Source: corev1.EventSource{Component: componentName},
-			Type: corev1.EventTypeWarning, Reason: "VolumeFailover", Message: describeFailover(report),
-			FirstTimestamp: now, LastTimestamp: now, Count: 1,
-		}
+		event := createWarningEvent(claim, "VolumeFailover", describeFailover(report))
+		event.GenerateName = persistentVolume.Name + "-"
 		if _, err := c.api.CoreV1().Events(claim.Namespace).Create(ctx, event, metav1.CreateOptions{}); err != nil {
 			return err
 		}
@@ -91,7 +86,7 @@ func (c *Controller) reportVolumeFailovers(
 	if err != nil || !hasChanged {
 		return err
 	}
-	return c.annotateVolume(ctx, persistentVolume, failoversAnnotation, string(annotation))
+	return c.annotateVolume(ctx, persistentVolume, object{failoversAnnotation: string(annotation)})
 }
 
 func describeFailover(report *epochvolv1.Failover) string {

@@ -1,13 +1,16 @@
 package podrecovery
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
+	"k8s.io/client-go/kubernetes"
 	corev1helpers "k8s.io/component-helpers/scheduling/corev1"
 	"k8s.io/component-helpers/scheduling/corev1/nodeaffinity"
 	storagehelpers "k8s.io/component-helpers/storage/volume"
@@ -64,6 +67,21 @@ func (t *leaseTracker) removeLease(nodeName string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	delete(t.renewals, nodeName)
+}
+
+// refreshStates records the present Leases of the API server, and returns the states that result.
+func (t *leaseTracker) refreshStates(ctx context.Context, api kubernetes.Interface) (map[string]leaseState, error) {
+	requestTime := time.Now()
+	listing, err := api.CoordinationV1().Leases(corev1.NamespaceNodeLease).List(ctx, metav1.ListOptions{})
+	if err != nil {
+		return nil, err
+	}
+	for _, lease := range listing.Items {
+		if lease.Spec.RenewTime != nil {
+			t.recordLease(lease.Name, lease.Spec.RenewTime.Time, time.Now())
+		}
+	}
+	return t.getStates(requestTime), nil
 }
 
 func (t *leaseTracker) getStates(now time.Time) map[string]leaseState {

@@ -17,7 +17,7 @@ import (
 const (
 	// skewTimeout covers the delay between a change of an attachment and that of its pod's status.
 	skewTimeout = 10 * time.Second
-	// deletionTimeout is how long a live kubelet has to remove a pod whose mount has failed.
+	// deletionTimeout is how long a live node has to remove a pod, or release a volume, whose mount has failed.
 	deletionTimeout = 30 * time.Second
 	// schedulingTimeout is how long a pod waits for a node in its volume's region.
 	schedulingTimeout = 20 * time.Second
@@ -36,7 +36,7 @@ const (
 	actionForceDelete actionKind = "force-delete"
 	// actionWarn only records an Event.
 	actionWarn actionKind = "warn"
-	// actionRecordHost sets hostAnnotation.
+	// actionRecordHost sets hostAnnotation, and deviceAnnotation unless device is nil.
 	actionRecordHost actionKind = "record-host"
 	// actionRecordRegion sets unschedulableAnnotation to placement.Region.
 	actionRecordRegion actionKind = "record-region"
@@ -51,10 +51,11 @@ type action struct {
 	// Exactly one of pod and persistentVolume is set.
 	pod              *corev1.Pod
 	persistentVolume *corev1.PersistentVolume
-	// host is fenced from the volumes fencedNames, or recorded.
-	host        string
-	fencedNames []string
-	placement   placement
+	// host is the subject of fences, or is recorded.
+	host      string
+	fences    []fence
+	device    *deviceRecord
+	placement placement
 	// message is the text of an Event, or empty.
 	message string
 }
@@ -64,19 +65,23 @@ func (a action) getKey() string {
 	if a.pod != nil {
 		return fmt.Sprintf("%s pod %s/%s %s", a.kind, a.pod.Namespace, a.pod.Name, a.pod.UID)
 	}
-	return fmt.Sprintf("%s volume %s %s", a.kind, a.persistentVolume.Name, cmp.Or(a.host, a.placement.Region))
+	key := fmt.Sprintf("%s volume %s %s", a.kind, a.persistentVolume.Name, cmp.Or(a.host, a.placement.Region))
+	if a.device != nil {
+		key += fmt.Sprintf(" device %x", a.device.Lineage)
+	}
+	return key
 }
 
 // planner is one pass.
 type planner struct {
 	*state
-	// users has the scheduled pods that have not ended, by the name of their PersistentVolume.
-	users   map[string][]*corev1.Pod
+	// users has the scheduled pods that have not ended, by volume. Several PersistentVolumes can name one.
+	users   map[csi.Handle][]*corev1.Pod
 	actions []action
 }
 
 func planActions(s *state) []action {
-	p := &planner{state: s, users: map[string][]*corev1.Pod{}}
+	p := &planner{state: s, users: map[csi.Handle][]*corev1.Pod{}}
 	volumesByPod := make([][]podVolume, len(s.pods))
 	for index, pod := range s.pods {
 		volumes, isComplete := s.listPodVolumes(pod)
@@ -86,7 +91,7 @@ func planActions(s *state) []action {
 		}
 		for _, used := range volumes {
 			if used.persistentVolume != nil && pod.Spec.NodeName != "" && !hasEnded(pod) && !isForceDeleted(pod) {
-				p.users[used.persistentVolume.Name] = append(p.users[used.persistentVolume.Name], pod)
+				p.users[used.handle] = append(p.users[used.handle], pod)
 			}
 		}
 	}
@@ -226,36 +231,40 @@ func (p *planner) planReplacement(pod *corev1.Pod, volumes []podVolume) {
 		delay += deletionTimeout
 	}
 	if mayForce {
-		p.actions = append(p.actions, action{
-			kind: actionForceDelete, delay: delay, pod: pod, message: cause + ". Fenced the node, and deleted the pod",
-			host: csi.GetHostName(nodeName), fencedNames: p.listFencedNames(pod, volumes),
-		})
+		p.planForcedDeletion(pod, volumes, cause, delay)
 	}
+}
+
+// planForcedDeletion leaves pod to its kubelet unless the node may be fenced from all of volumes.
+func (p *planner) planForcedDeletion(pod *corev1.Pod, volumes []podVolume, cause string, delay time.Duration) {
+	nodeName := pod.Spec.NodeName
+	deletion := action{
+		kind: actionForceDelete, delay: delay, pod: pod, host: csi.GetHostName(nodeName),
+		message: cause + ". Fencing the node, and then deleting the pod",
+	}
+	for _, used := range volumes {
+		if used.volume == nil {
+			continue
+		}
+		planned, isPermitted := p.planFence(nodeName, used.persistentVolume, used.volume)
+		if !isPermitted {
+			message := cause + ". " + describeLiveHolder(used.volume.Name, deletion.host)
+			p.actions = append(p.actions, action{kind: actionWarn, delay: delay, pod: pod, message: message})
+			return
+		}
+		deletion.fences = append(deletion.fences, planned)
+	}
+	p.actions = append(p.actions, deletion)
+}
+
+func describeLiveHolder(volumeName, host string) string {
+	return fmt.Sprintf("Waiting for node %s to unmount and release volume %s. "+
+		"`epochvol volume release` ends the wait, and discards the node's unwritten data", host, volumeName)
 }
 
 func forbidsForcedDeletion(used podVolume) bool {
 	return used.persistentVolume != nil &&
 		used.persistentVolume.Spec.CSI.VolumeAttributes[csi.ForcePodDeletionParameter] == "false"
-}
-
-// listFencedNames omits each volume that another host holds, which has fenced the node of pod, and
-// each that another pod of a live node still uses.
-func (p *planner) listFencedNames(pod *corev1.Pod, volumes []podVolume) (names []string) {
-	nodeName := pod.Spec.NodeName
-	isOwn := func(attachment *epochvolv1.Attachment) bool { return attachment.Host == csi.GetHostName(nodeName) }
-	isLiveNeighbor := func(other *corev1.Pod) bool {
-		isNeighbor := other != pod && other.Spec.NodeName == nodeName
-		return isNeighbor && other.DeletionTimestamp == nil && !p.isNodeSilent(nodeName)
-	}
-	for _, used := range volumes {
-		if used.volume == nil || slices.ContainsFunc(p.users[used.persistentVolume.Name], isLiveNeighbor) {
-			continue
-		}
-		if attachments := used.volume.Attachments; len(attachments) == 0 || slices.ContainsFunc(attachments, isOwn) {
-			names = append(names, used.volume.Name)
-		}
-	}
-	return names
 }
 
 // planUnscheduledPod deletes a pod whose selector is outdated, because a selector cannot be changed.
@@ -266,7 +275,7 @@ func (p *planner) planUnscheduledPod(pod *corev1.Pod, volumes []podVolume) {
 	}
 	// The scheduler also refuses a pod while its claim is unbound, or another pod has that.
 	isUnusable := func(used podVolume) bool {
-		return used.persistentVolume == nil || len(p.users[used.persistentVolume.Name]) > 0
+		return used.persistentVolume == nil || len(p.users[used.handle]) > 0
 	}
 	if p.chooseRegion(pod, volumes) != recorded.Region {
 		message := fmt.Sprintf("Region %s no longer has both the pod's volume and a node for it", recorded.Region)
@@ -303,18 +312,16 @@ func (p *planner) planEviction(pod *corev1.Pod, volumes []podVolume) {
 	p.actions = append(p.actions, action{kind: actionEvict, pod: pod, message: message})
 }
 
-// planRelease fences a node that holds volume without a pod, if that blocks a pod or the volume's
+// planRelease handles a node that holds volume without a pod, if that blocks a pod or the volume's
 // deletion. It never fences a host outside this cluster.
 func (p *planner) planRelease(persistentVolume *corev1.PersistentVolume, volume *epochvolv1.Volume) {
 	if len(volume.GetAttachments()) != 1 || volume.Attachments[0].IsShared {
 		return
 	}
-	host, users := volume.Attachments[0].Host, p.users[persistentVolume.Name]
-	isRecorded := persistentVolume.Annotations[hostAnnotation] == host
-	if slices.ContainsFunc(users, func(pod *corev1.Pod) bool { return csi.GetHostName(pod.Spec.NodeName) == host }) {
-		if !isRecorded {
-			p.actions = append(p.actions, action{kind: actionRecordHost, persistentVolume: persistentVolume, host: host})
-		}
+	host, users := volume.Attachments[0].Host, p.users[csi.GetHandle(volume)]
+	isOnOtherHost := func(pod *corev1.Pod) bool { return csi.GetHostName(pod.Spec.NodeName) != host }
+	if holders := slices.DeleteFunc(slices.Clone(users), isOnOtherHost); len(holders) > 0 {
+		p.planHostRecord(persistentVolume, volume, holders)
 		return
 	}
 	isAwaitingDeletion := persistentVolume.Status.Phase == corev1.VolumeReleased &&
@@ -322,19 +329,40 @@ func (p *planner) planRelease(persistentVolume *corev1.PersistentVolume, volume 
 	if len(users) == 0 && !isAwaitingDeletion {
 		return
 	}
-	isKnown, delay := isRecorded, skewTimeout
+	nodeName, isKnown := host, persistentVolume.Annotations[hostAnnotation] == host
 	for name := range p.nodes {
 		if csi.GetHostName(name) == host {
-			isKnown = true
-			if !p.isNodeSilent(name) {
-				delay = deletionTimeout // The kubelet may be unmounting the volume.
-			}
+			nodeName, isKnown = name, true
 		}
 	}
 	if isKnown {
-		p.actions = append(p.actions, action{
-			kind: actionRelease, delay: delay, persistentVolume: persistentVolume, host: host,
-			fencedNames: []string{volume.Name}, message: fmt.Sprintf("Fenced node %s, which has no pod with the volume", host),
-		})
+		next := action{
+			kind: actionWarn, delay: deletionTimeout, persistentVolume: persistentVolume, host: host,
+			message: describeLiveHolder(volume.Name, host),
+		}
+		if planned, isPermitted := p.planFence(nodeName, persistentVolume, volume); isPermitted {
+			next.kind, next.fences = actionRelease, []fence{planned}
+			next.message = fmt.Sprintf("Fencing node %s, which has no pod with the volume", host)
+		}
+		if p.isNodeSilent(nodeName) {
+			next.delay = skewTimeout
+		}
+		p.actions = append(p.actions, next)
+	}
+}
+
+// planHostRecord takes the pods on the host of the one attachment of volume. Until one has mounted, the
+// attachment may be waiting for a failover, and its device may get a later generation.
+func (p *planner) planHostRecord(persistentVolume *corev1.PersistentVolume, volume *epochvolv1.Volume, pods []*corev1.Pod) {
+	attachment := volume.Attachments[0]
+	next := action{kind: actionRecordHost, persistentVolume: persistentVolume, host: attachment.Host}
+	if slices.ContainsFunc(pods, hasMounted) && volume.IsServing && findDeviceRecord(persistentVolume, attachment) == nil {
+		next.device = &deviceRecord{
+			Lineage: getLineage(attachment), BootID: attachment.BootId, Generation: volume.Generation,
+			MachineID: p.getMachineID(pods[0].Spec.NodeName),
+		}
+	}
+	if next.device != nil || persistentVolume.Annotations[hostAnnotation] != attachment.Host {
+		p.actions = append(p.actions, next)
 	}
 }

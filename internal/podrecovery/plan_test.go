@@ -14,7 +14,6 @@ import (
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
 	"k8s.io/client-go/kubernetes/fake"
-	"k8s.io/client-go/tools/record"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/csi"
@@ -51,7 +50,9 @@ func newFixture() *fixture {
 			Spec:       corev1.PersistentVolumeClaimSpec{VolumeName: "db", StorageClassName: new("epochvol")},
 		},
 		persistentVolume: &corev1.PersistentVolume{
-			ObjectMeta: metav1.ObjectMeta{Name: "db", Annotations: map[string]string{hostAnnotation: "east"}},
+			ObjectMeta: metav1.ObjectMeta{Name: "db", Annotations: map[string]string{
+				hostAnnotation: "east", deviceAnnotation: `{"lineage":7,"boot_id":"3","generation":1,"machine_id":"first"}`,
+			}},
 			Spec: corev1.PersistentVolumeSpec{
 				ClaimRef: &corev1.ObjectReference{Namespace: "shop", Name: "data"},
 				PersistentVolumeSource: corev1.PersistentVolumeSource{
@@ -61,7 +62,7 @@ func newFixture() *fixture {
 		},
 		volume: &epochvolv1.Volume{
 			Name: "db", Id: "1", Region: "east", Generation: 1, IsServing: true,
-			Attachments: []*epochvolv1.Attachment{{Id: 7, Host: "east"}},
+			Attachments: []*epochvolv1.Attachment{{Id: 7 << 32, Host: "east", BootId: 3}},
 		},
 	}
 	f.state = &state{
@@ -81,6 +82,15 @@ func newFixture() *fixture {
 		}
 	}
 	return f
+}
+
+// addClaim adds a claim and a PersistentVolume that both have name.
+func (f *fixture) addClaim(name, handle string) corev1.VolumeSource {
+	claim, persistentVolume := f.claim.DeepCopy(), f.persistentVolume.DeepCopy()
+	claim.Name, claim.Spec.VolumeName, persistentVolume.Name, persistentVolume.Spec.ClaimRef.Name = name, name, name, name
+	persistentVolume.Spec.CSI.VolumeHandle = handle
+	f.claims[types.NamespacedName{Namespace: "shop", Name: name}], f.persistentVolumes[name] = claim, persistentVolume
+	return corev1.VolumeSource{PersistentVolumeClaim: &corev1.PersistentVolumeClaimVolumeSource{ClaimName: name}}
 }
 
 var changes = map[string]func(*fixture){
@@ -129,12 +139,34 @@ var changes = map[string]func(*fixture){
 		neighbor.Annotations[placementName] = `{"region":"west","generations":{"db":2}}`
 		f.pods = append(f.pods, neighbor)
 	},
-	"other-claim":  func(f *fixture) { f.persistentVolume.Spec.ClaimRef.Namespace = "bank" },
-	"no-pod":       func(f *fixture) { f.pods = nil },
-	"no-claim":     func(f *fixture) { clear(f.claims) },
-	"unbound":      func(f *fixture) { f.claim.Spec.VolumeName = "" },
-	"other-driver": func(f *fixture) { f.persistentVolume.Spec.CSI.Driver = "other" },
-	"unrecorded":   func(f *fixture) { f.persistentVolume.Annotations = nil },
+	"resumed":     func(f *fixture) { f.volume.Attachments[0].Id++ },
+	"reattached":  func(f *fixture) { f.volume.Attachments[0].Id = 8 << 32 },
+	"rebooted":    func(f *fixture) { f.volume.Attachments[0].BootId = 4 },
+	"rebuilt":     func(f *fixture) { f.volume.Attachments[0].Id = 0 },
+	"reinstalled": func(f *fixture) { f.nodes["east"].Status.NodeInfo.MachineID = "second" },
+	"successor": func(f *fixture) {
+		successor := f.pod.DeepCopy()
+		successor.Annotations[placementName] = fmt.Sprintf(`{"region":%q,"generations":{"db":%d}}`, f.volume.Region, f.volume.Generation)
+		successor.Spec.NodeName, successor.Status.Phase = "west", corev1.PodPending
+		f.pods = append(f.pods, successor)
+	},
+	"sibling": func(f *fixture) {
+		sibling := &epochvolv1.Volume{
+			Name: "log", Id: "2", Region: "east", Generation: 1, Attachments: []*epochvolv1.Attachment{{Id: 9 << 32, Host: "east"}},
+		}
+		f.volumes[csi.GetHandle(sibling)] = sibling
+		f.pod.Annotations[placementName] = `{"region":"east","generations":{"db":1,"log":1}}`
+		f.pod.Spec.Containers[0].VolumeMounts = []corev1.VolumeMount{{Name: "data"}, {Name: "log"}}
+		f.pod.Spec.Volumes = append(f.pod.Spec.Volumes, corev1.Volume{Name: "log", VolumeSource: f.addClaim("log", "log/2")})
+	},
+	"sibling-released": func(f *fixture) { f.volumes[csi.Handle{Name: "log", ID: "2"}].Attachments = nil },
+	"alias":            func(f *fixture) { f.pod.Spec.Volumes[0].VolumeSource = f.addClaim("alias", "db/1") },
+	"other-claim":      func(f *fixture) { f.persistentVolume.Spec.ClaimRef.Namespace = "bank" },
+	"no-pod":           func(f *fixture) { f.pods = nil },
+	"no-claim":         func(f *fixture) { clear(f.claims) },
+	"unbound":          func(f *fixture) { f.claim.Spec.VolumeName = "" },
+	"other-driver":     func(f *fixture) { f.persistentVolume.Spec.CSI.Driver = "other" },
+	"unrecorded":       func(f *fixture) { f.persistentVolume.Annotations = nil },
 	"no-force": func(f *fixture) {
 		f.persistentVolume.Spec.CSI.VolumeAttributes = map[string]string{csi.ForcePodDeletionParameter: "false"}
 	},
@@ -149,7 +181,10 @@ func describeAction(planned action) string {
 	if planned.placement.HasSelector {
 		words = append(words, "selector")
 	}
-	if len(planned.fencedNames) > 0 {
+	if planned.device != nil {
+		words = append(words, "device")
+	}
+	for range planned.fences {
 		words = append(words, "fencing", planned.host)
 	}
 	if planned.delay > 0 {
@@ -167,11 +202,11 @@ func TestPlanActions(t *testing.T) {
 		"failover east-silent no-force":   "delete",
 		"failover east-silent bare":       "warn",
 		"failover east-silent no-listing": "",
-		"failover neighbor":               "delete, force-delete after 30s",
+		"failover neighbor reattached":    "delete, warn after 30s, record-host device",
 		"failover other-claim":            "",
 		"failover succeeded":              "",
 		"detached":                        "delete after 10s, force-delete fencing east after 40s",
-		"foreign-host":                    "delete after 10s, force-delete after 40s",
+		"foreign-host":                    "delete after 10s, force-delete fencing east after 40s",
 		"detached pending":                "",
 		"detached unused":                 "",
 
@@ -208,14 +243,34 @@ func TestPlanActions(t *testing.T) {
 		"unplaced moved":                "place",
 		"unplaced moved recent":         "place west",
 
-		"unrecorded":                      "record-host",
-		"on-west":                         "release fencing east after 30s",
+		"unrecorded":                      "record-host device",
+		"unrecorded pending":              "record-host",
+		"resumed":                         "",
+		"rebooted":                        "record-host device",
+		"on-west":                         "warn after 30s",
 		"on-west east-silent":             "release fencing east after 10s",
 		"on-west east-deleted":            "release fencing east after 10s",
 		"on-west east-deleted unrecorded": "",
 		"on-west foreign-host":            "",
 		"no-pod":                          "",
-		"no-pod released":                 "release fencing east after 30s",
+		"no-pod released":                 "warn after 30s",
+		"no-pod released east-silent":     "release fencing east after 10s",
+
+		// A live node is fenced only from a volume that accepts none of its writes.
+		"successor succeeded":                     "warn after 30s",
+		"failover successor succeeded":            "release fencing east after 30s",
+		"failover successor succeeded resumed":    "release fencing east after 30s",
+		"failover successor succeeded reattached": "warn after 30s",
+		"failover successor succeeded rebooted":   "warn after 30s",
+		"on-west rebuilt":                         "release fencing east after 30s",
+		"on-west reinstalled":                     "release fencing east after 30s",
+		"failover sibling":                        "delete, warn after 30s",
+		"failover sibling sibling-released":       "delete, force-delete fencing east fencing east after 30s",
+		"failover sibling east-silent":            "force-delete fencing east fencing east",
+
+		// Two PersistentVolumes name the volume.
+		"successor alias east-silent": "",
+		"alias released east-silent":  "",
 	} {
 		f := newFixture()
 		for name := range strings.FieldsSeq(names) {
@@ -261,31 +316,13 @@ func TestLeaseIsStableOnlyWithoutGap(t *testing.T) {
 
 type fakeCluster struct {
 	Cluster
-	fenceError error
-	report     *epochvolv1.Failover
-}
-
-func (c *fakeCluster) ReleaseHost(context.Context, string, string) (bool, error) {
-	return true, c.fenceError
+	report *epochvolv1.Failover
 }
 
 func (c *fakeCluster) ListFailovers(
 	context.Context, *epochvolv1.ListFailoversRequest,
 ) (*epochvolv1.ListFailoversResponse, error) {
 	return &epochvolv1.ListFailoversResponse{Failovers: []*epochvolv1.Failover{c.report}}, nil
-}
-
-func TestForcedDeletionFollowsFence(t *testing.T) {
-	f, cluster := newFixture(), &fakeCluster{}
-	api := fake.NewClientset(f.pod)
-	c := &Controller{cluster: cluster, api: api, recorder: &record.FakeRecorder{}}
-	deletion := action{kind: actionForceDelete, pod: f.pod, host: "east", fencedNames: []string{"db"}}
-	for expectedCallCount, fenceError := range []error{errors.New("unavailable"), nil} {
-		cluster.fenceError = fenceError
-		if err := c.executeAction(t.Context(), deletion); !errors.Is(err, fenceError) || len(api.Actions()) != expectedCallCount {
-			t.Fatalf("with fenceError=%v the result is %v after the calls %v", fenceError, err, api.Actions())
-		}
-	}
 }
 
 func TestEachStateOfFailoverHasOneEvent(t *testing.T) {

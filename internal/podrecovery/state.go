@@ -27,6 +27,8 @@ const (
 	placementName = csi.DriverName + "/placement"
 	// hostAnnotation of a PersistentVolume names the last node of this cluster that held the volume.
 	hostAnnotation = csi.DriverName + "/host"
+	// deviceAnnotation of a PersistentVolume has the deviceRecord of the last device that a pod mounted.
+	deviceAnnotation = csi.DriverName + "/device"
 	// unschedulableAnnotation of a PersistentVolume names the owner's region if the scheduler has found
 	// no node there for the volume's pod. It is emptied once the volume has left that region.
 	unschedulableAnnotation = csi.DriverName + "/unschedulable-region"
@@ -70,8 +72,9 @@ type state struct {
 // podVolume is one epochvol claim that a container of a pod uses.
 type podVolume struct {
 	claim *corev1.PersistentVolumeClaim
-	// persistentVolume is nil until the claim is bound.
+	// persistentVolume and handle are zero until the claim is bound.
 	persistentVolume *corev1.PersistentVolume
+	handle           csi.Handle
 	// volume is nil until the claim is bound, and if the listing lacks it.
 	volume *epochvolv1.Volume
 	// region is the owner's, or the home region of a volume that is yet to be created.
@@ -136,7 +139,7 @@ func (s *state) listPodVolumes(pod *corev1.Pod) (volumes []podVolume, isComplete
 				isComplete = false // Any user can name any PersistentVolume in a claim.
 			} else if isOwn {
 				volume := s.volumes[handle]
-				volumes = append(volumes, podVolume{claim, persistentVolume, volume, volume.GetRegion()})
+				volumes = append(volumes, podVolume{claim, persistentVolume, handle, volume, volume.GetRegion()})
 			}
 		}
 	}
