@@ -7,6 +7,7 @@ import (
 
 	spec "github.com/container-storage-interface/spec/lib/go/csi"
 	"github.com/spf13/cobra"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/client-go/kubernetes"
 	"k8s.io/client-go/tools/clientcmd"
@@ -59,7 +60,9 @@ func getClaimGroup(ctx context.Context, namespace, name string) (string, error) 
 		return "", err
 	}
 	claim, err := api.CoreV1().PersistentVolumeClaims(namespace).Get(ctx, name, metav1.GetOptions{})
-	if err != nil {
+	if apierrors.IsNotFound(err) {
+		return "", csi.ErrClaimDeleted
+	} else if err != nil {
 		return "", err
 	}
 	return claim.Annotations[csi.GroupAnnotation], nil

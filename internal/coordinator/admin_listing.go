@@ -121,6 +121,7 @@ func (c *Coordinator) describeVolume(g *group, volume *wire.VolumeRecord, now ti
 	described.Attachments = convertAttachments(volume.Attachments)
 	described.AttachmentVersion, described.RestoreSource = new(volume.AttachmentVersion), volume.RestoreSource
 	described.Origin, described.RecoveryState = volume.Origin, c.getRecoveryState(g, now)
+	described.CreationParameters = volume.CreationParameters
 	if record.PendingClone != nil {
 		described.IsServing, described.IsCloning = false, true
 	}

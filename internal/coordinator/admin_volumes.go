@@ -22,6 +22,7 @@ const (
 	maxRequestNameCount = 4000
 	maxGroupVolumeCount = 64
 	maxGroupCount       = 200_000
+	maxParameterBytes   = 512
 
 	standbyCatchUpTimeout = 10 * time.Second
 
@@ -86,6 +87,9 @@ func validateCreateRequest(request *epochvolv1.CreateVolumesRequest) error {
 		if err := validateName(optional[0], optional[1]); optional[1] != "" && err != nil {
 			return err
 		}
+	}
+	if length := len(request.CreationParameters); length > maxParameterBytes {
+		return createError(connect.CodeInvalidArgument, "creation_parameters has %d bytes, and the limit is %d", length, maxParameterBytes)
 	}
 	if request.Clone != nil {
 		return validateCloneRequest(request)
@@ -231,6 +235,7 @@ func (c *Coordinator) addVolume(
 	key := quorum.TableVolumeNames.GetKey(volume.Name)
 	// A client of a deleted volume must not reconnect to the new, empty one.
 	volume.Generation = max(c.names[key].record.GetLastGeneration(), c.cluster.QuorumGeneration*rebuild.GenerationsPerRebuild) + 1
+	volume.CreationParameters = request.CreationParameters
 	setOwnLimits(volume, request.MaxIops, request.MaxBandwidthBytes)
 	volume.ApplyDefaults(c.tenants[next.Tenant].record)
 	next.Volumes, next.LastVolumeId = append(next.Volumes, volume), volume.Id

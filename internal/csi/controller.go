@@ -3,6 +3,7 @@ package csi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"connectrpc.com/connect"
@@ -22,7 +23,10 @@ import (
 // GroupAnnotation is the annotation by which a claim names its consistency group.
 const GroupAnnotation = DriverName + "/group"
 
-// GetClaimGroupFunc returns the GroupAnnotation of a claim, or "" if it has none.
+// ErrClaimDeleted means that Kubernetes has no such claim.
+var ErrClaimDeleted = errors.New("the claim does not exist")
+
+// GetClaimGroupFunc returns the GroupAnnotation of a claim, "" if it has none, or ErrClaimDeleted.
 type GetClaimGroupFunc func(ctx context.Context, namespace, name string) (string, error)
 
 // Controller is the CSI controller service. It has no ControllerPublishVolume, because an
@@ -67,9 +71,15 @@ func (c *Controller) CreateVolume(
 		return nil, err
 	}
 	volume, err := c.cluster.GetVolume(ctx, creation.Names[0])
-	if isNotFound(err) {
+	if err != nil && !isNotFound(err) {
+		return nil, err
+	}
+	if creation.Group, err = c.getGroupName(ctx, request.GetParameters(), volume); err != nil {
+		return nil, err
+	}
+	if volume == nil {
 		volume, err = c.createNewVolume(ctx, request, creation)
-	} else if err == nil {
+	} else {
 		err = checkExistingVolume(volume, creation, request)
 	}
 	if err != nil {
@@ -134,18 +144,25 @@ func (c *Controller) planCreation(
 	if creation.SizeBytes, err = selectSize(request.GetCapacityRange(), headerBytes, capabilities...); err != nil {
 		return nil, err
 	}
-	creation.Group, err = c.getGroupName(ctx, request.GetParameters())
-	return creation, err
+	return creation, nil
 }
 
 // getGroupName returns NAMESPACE.GROUP, or "". A namespace has no dot, so no two share a group.
-func (c *Controller) getGroupName(ctx context.Context, parameters map[string]string) (string, error) {
+// existing is nil unless an earlier call has created the volume.
+func (c *Controller) getGroupName(
+	ctx context.Context, parameters map[string]string, existing *epochvolv1.Volume,
+) (string, error) {
 	namespace, claimName := parameters[claimNamespaceParameter], parameters[claimNameParameter]
 	if claimName == "" {
 		return "", nil
 	}
 	group, err := c.getClaimGroup(ctx, namespace, claimName)
-	if err != nil {
+	switch {
+	case errors.Is(err, ErrClaimDeleted) && existing != nil:
+		return existing.Group, nil // The provisioner repeats the call in order to delete the volume.
+	case errors.Is(err, ErrClaimDeleted):
+		return "", status.Errorf(codes.NotFound, "claim %s/%s no longer exists", namespace, claimName)
+	case err != nil:
 		return "", status.Errorf(codes.Unavailable, "read claim %s/%s: %v", namespace, claimName, err)
 	}
 	if group == "" {
@@ -161,6 +178,11 @@ func (c *Controller) getGroupName(ctx context.Context, parameters map[string]str
 func checkExistingVolume(
 	volume *epochvolv1.Volume, creation *epochvolv1.CreateVolumesRequest, request *spec.CreateVolumeRequest,
 ) error {
+	// A volume of an earlier release or of another program has no parameters, and only its settings are compared.
+	if recorded := volume.CreationParameters; recorded != "" && recorded != creation.CreationParameters {
+		return status.Errorf(codes.AlreadyExists, "volume %s already exists with the parameters %s, and the request has %s",
+			volume.Name, recorded, creation.CreationParameters)
+	}
 	sizeBytes, capacity := int64(volume.GetSizeBytes()), request.GetCapacityRange()
 	for _, setting := range []struct {
 		name        string

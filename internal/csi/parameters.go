@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -50,9 +51,26 @@ const (
 	maxVolumeBytes     = 64 << 40
 )
 
+// encodeParameters returns Volume.creation_parameters, which is a URL query. Later releases must compute the same.
+func encodeParameters(parameters map[string]string) string {
+	values := url.Values{}
+	for key, value := range parameters {
+		if !strings.HasPrefix(key, reservedParameterPrefix) {
+			values.Set(key, value)
+		}
+	}
+	return values.Encode()
+}
+
+// isEncryptedClass takes a result of encodeParameters.
+func isEncryptedClass(creationParameters string) bool {
+	values, _ := url.ParseQuery(creationParameters) // Another program's text has no such parameter.
+	return values.Has(encryptionParameter)
+}
+
 // parseParameters converts the parameters of a StorageClass. The cluster validates the names.
 func parseParameters(parameters map[string]string) (*epochvolv1.CreateVolumesRequest, error) {
-	request := &epochvolv1.CreateVolumesRequest{}
+	request := &epochvolv1.CreateVolumesRequest{CreationParameters: encodeParameters(parameters)}
 	for _, key := range slices.Sorted(maps.Keys(parameters)) {
 		if err := applyParameter(request, key, parameters[key]); err != nil {
 			return nil, status.Errorf(codes.InvalidArgument, "StorageClass parameter %s=%q: %v", key, parameters[key], err)

@@ -101,6 +101,9 @@ func (c *Controller) DeleteSnapshot(
 		return nil, err
 	}
 	for _, snapshot := range snapshots {
+		if err := c.checkSnapshotUnshared(ctx, snapshot); err != nil {
+			return nil, err
+		}
 		_, err := c.cluster.DeleteSnapshot(ctx, &epochvolv1.DeleteSnapshotRequest{
 			Target: formatTarget(snapshot.Volume), Name: snapshot.Name, Id: snapshot.Id,
 		})
@@ -109,6 +112,25 @@ func (c *Controller) DeleteSnapshot(
 		}
 	}
 	return &spec.DeleteSnapshotResponse{}, nil
+}
+
+// checkSnapshotUnshared refuses a snapshot that also has a handle for another volume of its group,
+// because the cluster deletes a snapshot for all of its volumes. Those of the driver have one handle.
+func (c *Controller) checkSnapshotUnshared(ctx context.Context, snapshot *epochvolv1.Snapshot) error {
+	if snapshot.Group == "" {
+		return nil
+	}
+	listing, err := c.cluster.ListSnapshots(ctx, &epochvolv1.ListSnapshotsRequest{Target: epochvolv1.GroupTargetPrefix + snapshot.Group})
+	if err != nil && !isNotFound(err) {
+		return err
+	}
+	for _, other := range listing.GetSnapshots() {
+		if other.Id == snapshot.Id && other.Volume != snapshot.Volume && !isForOtherVolume(other) {
+			return status.Errorf(codes.FailedPrecondition, "snapshot %s also covers volume %s: "+
+				"`epochvol snapshot delete` deletes it for the whole group %s", snapshot.Name, other.Volume, snapshot.Group)
+		}
+	}
+	return nil
 }
 
 // ListSnapshots orders the snapshots by handle. A token is the handle of a page's first entry.

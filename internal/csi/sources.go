@@ -61,6 +61,11 @@ func (c *Controller) createFromSource(
 		return status.Errorf(codes.InvalidArgument, "source %s has the tenant %q, and the StorageClass has %q",
 			handle, source.Tenant, creation.Tenant)
 	}
+	if isEncryptedClass(source.CreationParameters) && !isEncryptedClass(creation.CreationParameters) {
+		// A node cannot tell the ciphertext of a raw block volume from the data of its pod.
+		return status.Errorf(codes.InvalidArgument, "source %s is encrypted, and the StorageClass lacks %s=%s",
+			handle, encryptionParameter, encryptionLUKS)
+	}
 	// A volume can be larger than its claim's request, which is all that Kubernetes compares.
 	sourceBytes := cmp.Or(snapshot.GetSizeBytes(), source.SizeBytes)
 	if limitBytes := request.GetCapacityRange().GetLimitBytes(); limitBytes != 0 && sourceBytes > uint64(limitBytes) {

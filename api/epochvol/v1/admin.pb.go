@@ -121,9 +121,11 @@ type Volume struct {
 	// The volume is a clone that is not served yet, because no other region holds its data.
 	IsCloning bool `protobuf:"varint,400,opt,name=is_cloning,json=isCloning,proto3" json:"is_cloning,omitempty"`
 	// Clone.origin or Restore.source of the request that created the volume.
-	Origin        string `protobuf:"bytes,401,opt,name=origin,proto3" json:"origin,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Origin string `protobuf:"bytes,401,opt,name=origin,proto3" json:"origin,omitempty"`
+	// CreateVolumesRequest.creation_parameters. A clone does not inherit it.
+	CreationParameters string `protobuf:"bytes,470,opt,name=creation_parameters,json=creationParameters,proto3" json:"creation_parameters,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -516,6 +518,13 @@ func (x *Volume) GetIsCloning() bool {
 func (x *Volume) GetOrigin() string {
 	if x != nil {
 		return x.Origin
+	}
+	return ""
+}
+
+func (x *Volume) GetCreationParameters() string {
+	if x != nil {
+		return x.CreationParameters
 	}
 	return ""
 }
@@ -1051,9 +1060,11 @@ type CreateVolumesRequest struct {
 	// Instead of names. A controller that does not know this field refuses the request.
 	Restore *Restore `protobuf:"bytes,390,opt,name=restore,proto3" json:"restore,omitempty"`
 	// Instead of names. Each other field that is empty or 0 then has the source's value, but for the limits.
-	Clone         *Clone `protobuf:"bytes,400,opt,name=clone,proto3" json:"clone,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Clone *Clone `protobuf:"bytes,400,opt,name=clone,proto3" json:"clone,omitempty"`
+	// The caller's text of at most 512 bytes, by which it recognizes its request. The cluster only stores it.
+	CreationParameters string `protobuf:"bytes,470,opt,name=creation_parameters,json=creationParameters,proto3" json:"creation_parameters,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CreateVolumesRequest) Reset() {
@@ -1182,6 +1193,13 @@ func (x *CreateVolumesRequest) GetClone() *Clone {
 		return x.Clone
 	}
 	return nil
+}
+
+func (x *CreateVolumesRequest) GetCreationParameters() string {
+	if x != nil {
+		return x.CreationParameters
+	}
+	return ""
 }
 
 // Volumes that begin with the content of others. The volumes of a clone are served once another region
@@ -5889,7 +5907,7 @@ var File_epochvol_v1_admin_proto protoreflect.FileDescriptor
 
 const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x18epochvol/v1/events.proto\x1a\x17epochvol/v1/stats.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc2\x10\n" +
+	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x18epochvol/v1/events.proto\x1a\x17epochvol/v1/stats.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf4\x10\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uri\x18\x02 \x01(\tR\x03uri\x12\x16\n" +
@@ -5954,7 +5972,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x0erestore_source\x18\x86\x03 \x01(\tR\rrestoreSource\x12\x1e\n" +
 	"\n" +
 	"is_cloning\x18\x90\x03 \x01(\bR\tisCloning\x12\x17\n" +
-	"\x06origin\x18\x91\x03 \x01(\tR\x06originB\x0e\n" +
+	"\x06origin\x18\x91\x03 \x01(\tR\x06origin\x120\n" +
+	"\x13creation_parameters\x18\xd6\x03 \x01(\tR\x12creationParametersB\x0e\n" +
 	"\f_lag_secondsB\x1d\n" +
 	"\x1b_estimated_recovery_secondsB\r\n" +
 	"\v_used_bytesB\x15\n" +
@@ -6004,7 +6023,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x11transferred_bytes\x18\x01 \x01(\x04R\x10transferredBytes\x122\n" +
 	"\x15estimated_total_bytes\x18\x02 \x01(\x04R\x13estimatedTotalBytes\x12C\n" +
 	"\x1bestimated_remaining_seconds\x18\x03 \x01(\x01H\x00R\x19estimatedRemainingSeconds\x88\x01\x01B\x1e\n" +
-	"\x1c_estimated_remaining_seconds\"\x8a\x04\n" +
+	"\x1c_estimated_remaining_seconds\"\xbc\x04\n" +
 	"\x14CreateVolumesRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
@@ -6022,7 +6041,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	" \x01(\x04H\x00R\amaxIops\x88\x01\x01\x123\n" +
 	"\x13max_bandwidth_bytes\x18\v \x01(\x04H\x01R\x11maxBandwidthBytes\x88\x01\x01\x12/\n" +
 	"\arestore\x18\x86\x03 \x01(\v2\x14.epochvol.v1.RestoreR\arestore\x12)\n" +
-	"\x05clone\x18\x90\x03 \x01(\v2\x12.epochvol.v1.CloneR\x05cloneB\v\n" +
+	"\x05clone\x18\x90\x03 \x01(\v2\x12.epochvol.v1.CloneR\x05clone\x120\n" +
+	"\x13creation_parameters\x18\xd6\x03 \x01(\tR\x12creationParametersB\v\n" +
 	"\t_max_iopsB\x16\n" +
 	"\x14_max_bandwidth_bytes\"\xde\x02\n" +
 	"\x05Clone\x12\x14\n" +

@@ -1,0 +1,64 @@
+package e2e_test
+
+import (
+	"context"
+	"testing"
+
+	spec "github.com/container-storage-interface/spec/lib/go/csi"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/epochvol/epochvol/internal/csi"
+)
+
+func expectCreationCode(t *testing.T, controller *csi.Controller, request *spec.CreateVolumeRequest, expected codes.Code) {
+	t.Helper()
+	if _, err := controller.CreateVolume(t.Context(), request); status.Code(err) != expected {
+		t.Errorf("creating %s with %v returned %v, expected %s", request.Name, request.Parameters, err, expected)
+	}
+}
+
+func TestCSIRefusesOtherParametersAndSharedSnapshot(t *testing.T) {
+	const sizeBytes, encryption = 32 * mebibyte, "encryption=luks"
+	c := startCluster(t)
+	controller := csi.NewController(c.openClient(), getOrdersGroup)
+
+	t.Log("A repeated call needs the parameters of the first.")
+	for _, step := range []struct{ name, parameter string }{
+		{"encrypted", encryption}, {"unforced", "forcePodDeletion=false"}, {"limited", "maxIOPS=500"},
+	} {
+		for range 2 {
+			expectCreationCode(t, controller, createClaimRequest(step.name, sizeBytes, nil, step.parameter), codes.OK)
+		}
+		expectCreationCode(t, controller, createClaimRequest(step.name, sizeBytes, nil), codes.AlreadyExists)
+	}
+	expectCreationCode(t, controller, createClaimRequest("plain", sizeBytes, nil), codes.OK)
+	expectCreationCode(t, controller, createClaimRequest("plain", sizeBytes, nil, encryption), codes.AlreadyExists)
+
+	t.Log("The clone of an encrypted volume needs an encrypted class.")
+	source := createVolumeSource(csi.GetHandle(c.getVolume("encrypted")).String())
+	expectCreationCode(t, controller, createClaimRequest("ciphertext", sizeBytes, source), codes.InvalidArgument)
+	expectCreationCode(t, controller, createClaimRequest("clone", sizeBytes, source, encryption), codes.OK)
+	expectCreationCode(t, controller, createClaimRequest("clone", sizeBytes, source), codes.AlreadyExists)
+
+	t.Log("After the deletion of its claim, a repeated call returns the volume, and a first one has a final error.")
+	for _, name := range []string{"data", "log"} {
+		expectCreationCode(t, controller, createClaimRequest(name, sizeBytes, nil, inOrdersGroup...), codes.OK)
+	}
+	withoutClaims := csi.NewController(c.openClient(),
+		func(context.Context, string, string) (string, error) { return "", csi.ErrClaimDeleted })
+	expectCreationCode(t, withoutClaims, createClaimRequest("data", sizeBytes, nil, inOrdersGroup...), codes.OK)
+	expectCreationCode(t, withoutClaims, createClaimRequest("late", sizeBytes, nil, inOrdersGroup...), codes.NotFound)
+
+	t.Log("The deletion of one handle does not take the snapshot of another volume with it.")
+	c.runCommand("snapshot", "create", "shop.orders", "nightly")
+	before, err := controller.ListSnapshots(t.Context(), &spec.ListSnapshotsRequest{})
+	requireSuccess(t, err)
+	deletion := &spec.DeleteSnapshotRequest{SnapshotId: before.Entries[0].Snapshot.SnapshotId}
+	_, deletionErr := controller.DeleteSnapshot(t.Context(), deletion)
+	after, err := controller.ListSnapshots(t.Context(), &spec.ListSnapshotsRequest{})
+	requireSuccess(t, err)
+	if status.Code(deletionErr) != codes.FailedPrecondition || len(after.Entries) != 2 {
+		t.Errorf("the deletion returned %v and left %v, expected %s and 2 snapshots", deletionErr, after, codes.FailedPrecondition)
+	}
+}
