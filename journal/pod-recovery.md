@@ -22,6 +22,28 @@ It now drops both directions. The driver's image had no `/run`, which `cryptsetu
 
 The `out-of-service` taint would be simpler than a forced deletion. It also detaches the volumes of other drivers, which nothing has fenced.
 
+## When a node may be fenced
+
+A timeout of 30 s for a holder without a pod [destroyed a finished Job's files](bugs/finished-jobs-files-lost-to-fence.md). These are all the fences and deletions of the driver:
+
+| Operation | Its proof |
+|---|---|
+| The fence before a forced deletion, and that of a holder without a pod | `planFence`: a silent node, or a device that can no longer write |
+| A node's takeover from a former machine of its name | The name is unique, and this machine has it |
+| A node's release of a device | No mount and no call in progress. `attachment serve` refuses an open device unless that has failed |
+| A restore's takeover, and the deletion of a partial volume | The cluster refuses both once the restore is complete |
+| DeleteVolume | The volume's ID, no holder, and no snapshot with a handle of this volume |
+| DeleteSnapshot | The snapshot's ID, and no other handle |
+
+| Option, reasoned and not measured | Result |
+|---|---|
+| A longer timeout | An unmount has no bound, and pods must follow within two minutes |
+| Counting an ended pod as a user | A deleted or forcibly deleted pod has no object, and its node still unmounts |
+| `volumesInUse` of the Node | It lists only volumes that need ControllerPublishVolume |
+| Fencing whenever the pod's recorded generation is old | The node may have attached the new generation since, for this pod or another. A holder without a pod has no such record |
+| The plugin lists the cluster's attachments under its name | The work grows with nodes times volumes, and two Kubernetes clusters can share a node name |
+| **The PersistentVolume records the device and its generation** | Chosen. A node that is cut off from the storage and keeps its Lease is still fenced after a failover. A failover within about a second of a pod's start precedes the record, and that node must release the volume itself |
+
 ## A host's region outside Kubernetes
 
 The operator names the region. The nearest controller by round trip would be a guess, and wrong for a host in a fourth region.
