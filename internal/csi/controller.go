@@ -66,7 +66,7 @@ func (*Controller) ControllerGetCapabilities(
 func (c *Controller) CreateVolume(
 	ctx context.Context, request *spec.CreateVolumeRequest,
 ) (*spec.CreateVolumeResponse, error) {
-	creation, err := c.planCreation(ctx, request)
+	creation, err := planCreation(request)
 	if err != nil {
 		return nil, err
 	}
@@ -119,9 +119,8 @@ func (c *Controller) createNewVolume(
 	return volume, err
 }
 
-func (c *Controller) planCreation(
-	ctx context.Context, request *spec.CreateVolumeRequest,
-) (*epochvolv1.CreateVolumesRequest, error) {
+// planCreation leaves the group empty.
+func planCreation(request *spec.CreateVolumeRequest) (*epochvolv1.CreateVolumesRequest, error) {
 	capabilities := request.GetVolumeCapabilities()
 	if err := cmp.Or(requireField("name", request.GetName()), validateCapabilities(capabilities...)); err != nil {
 		return nil, err

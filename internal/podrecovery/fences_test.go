@@ -125,9 +125,10 @@ func TestStalledInformerCausesNoFence(t *testing.T) {
 		})
 		failRequests(api, "list", "leases", step.listingError)
 		c := &Controller{leaseAPI: api, informers: &informers{}, options: Options{Logger: slog.New(slog.DiscardHandler)}}
-		for nodeName, ages := range map[string][]time.Duration{"east": {21}, "west": {21, 11, 1}} {
+		for nodeName, ages := range map[string][]int{"east": {21}, "west": {21, 11, 1}} {
 			for _, age := range ages {
-				c.informers.leases.recordLease(nodeName, now.Add(-age*time.Second), now.Add(-age*time.Second))
+				renewTime := now.Add(-time.Duration(age) * time.Second)
+				c.informers.leases.recordLease(nodeName, renewTime, renewTime)
 			}
 		}
 		f := newFixture()
