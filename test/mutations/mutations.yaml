@@ -4350,7 +4350,7 @@
   package: ./internal/podrecovery
   test: TestForcedDeletionFollowsFence
   edits:
-    - file: internal/podrecovery/actions.go
+    - file: internal/podrecovery/fences.go
       old: "next.host); err != nil {"
       new: "next.host); false {"
 - name: control-plane-outage-fences-nodes
@@ -4369,6 +4369,70 @@
     - file: internal/podrecovery/plan.go
       old: "if isKnown {"
       new: "if isKnown || true {"
+- name: recovery-fences-live-node
+  rule: A live node is not fenced from a volume that accepts its writes
+  package: ./internal/podrecovery
+  test: TestPlanActions
+  edits:
+    - file: internal/podrecovery/fences.go
+      old: "!planned.requiresSilence || s.isNodeSilent(nodeName)"
+      new: "true"
+- name: recovery-misses-second-persistent-volume
+  rule: The pods of every PersistentVolume with a handle are its users
+  package: ./internal/podrecovery
+  test: TestPlanActions
+  edits:
+    - file: internal/podrecovery/plan.go
+      old: "used.persistentVolume != nil && pod.Spec.NodeName != \"\""
+      new: "used.persistentVolume != nil && used.persistentVolume.Name == used.handle.Name && pod.Spec.NodeName != \"\""
+- name: recovery-fences-without-event
+  rule: The Event precedes its fence
+  package: ./internal/podrecovery
+  test: TestForcedDeletionFollowsFence
+  edits:
+    - file: internal/podrecovery/fences.go
+      old: "case err != nil && !apierrors.IsAlreadyExists(err):"
+      new: "case false:"
+- name: recovery-trusts-cached-lease
+  rule: A silent Lease is confirmed with the API server before a fence
+  package: ./internal/podrecovery
+  test: TestStalledInformerCausesNoFence
+  edits:
+    - file: internal/podrecovery/fences.go
+      old: "if !slices.ContainsFunc(planned, action.requiresSilence) {"
+      new: "if true {"
+- name: csi-releases-busy-device
+  rule: The node plugin releases no volume with a call in progress
+  package: ./internal/csi
+  test: TestUnusedDeviceIsReleased
+  edits:
+    - file: internal/csi/unused_attachments.go
+      old: "if unlockVolume == nil {\n\t\treturn nil"
+      new: "if unlockVolume == nil {\n\t\treturn n.detachUnusedVolume(ctx, handle)"
+- name: csi-accepts-other-parameters
+  rule: A repeated CreateVolume needs the parameters of the first
+  package: ./test/e2e
+  test: TestCSIRefusesOtherParametersAndSharedSnapshot
+  edits:
+    - file: internal/csi/controller.go
+      old: "recorded != \"\" && recorded"
+      new: "false && recorded"
+- name: csi-publishes-ciphertext
+  rule: The clone of an encrypted volume needs an encrypted class
+  package: ./test/e2e
+  test: TestCSIRefusesOtherParametersAndSharedSnapshot
+  edits:
+    - file: internal/csi/sources.go
+      old: "if isEncryptedClass(source.CreationParameters) &&"
+      new: "if false &&"
+- name: csi-deletes-shared-snapshot
+  rule: DeleteSnapshot keeps a snapshot that has another handle
+  package: ./test/e2e
+  test: TestCSIRefusesOtherParametersAndSharedSnapshot
+  edits:
+    - file: internal/csi/snapshots.go
+      old: "if snapshot.Group == \"\" {"
+      new: "if true {"
 - name: csi-stores-plaintext-without-key
   rule: An encrypted volume is not mounted without its key
   package: ./internal/csi
