@@ -46,6 +46,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Successive failures and overload](successive-failures.md)
 - [Copies on full nodes, unreachable successors and busy peers](lost-copies.md)
 - [One reconciler for a group's followers](reconciler.md)
+- [When a controller may discard a copy](discarding-copies.md)
 - [Replicas while a region is down](replica-policy.md)
 
 ## Store and space

@@ -16,7 +16,7 @@
 | `ComputeTarget` | All policy. The target is a list of slots. A slot has a holder, which is counted now, and possibly a replacement, which catches up as a learner. The target also names the copies worth keeping, and each node that waits. |
 | `SelectActions` | At most one step for each replica: add, count, reassign, stop counting, retire or remove. It knows no policy. |
 
-- A plan frees a replica only if `Set.CanRemove` accepts it, on the set as it is after the transaction's other actions. A new epoch also drops the new owner's entry and a mirror without a copy, as before.
+- A plan frees a replica only if `Set.CanRemove` accepts it, on the set as it is after the transaction's other actions. [Every other change of the followers](discarding-copies.md) now passes the same rule.
 - A group is steady if its target is final and no action is due. A final target has every slot as the policy requires, on a healthy node.
 - A creation uses the same target. A new epoch has no report yet, so `ComputeEpochTarget` only fills vacant slots.
 

@@ -159,23 +159,12 @@ func applyMirrorArchive(report *wire.FailoverReport, archive *wire.ArchivePage) 
 		report.OldOwner.Node, report.OldMirror.Node, archive.Range.GetStart()+1, archive.Range.GetEnd(), report.Fork)
 }
 
-// keepMirrorWrites makes the mirror of the old epoch keep the writes that only it may have besides
-// one other node. next begins the new epoch.
-func (c *Coordinator) keepMirrorWrites(r *recovery, next *wire.GroupRecord) {
-	mirror := r.record.FindCountedFollower(wire.Role_ROLE_MIRROR)
+// keepMirrorWrites makes the mirrors of the old epoch keep the writes that the recovery loses.
+func (r *recovery) keepMirrorWrites() {
 	if r.report.IsLossPossible {
 		r.report.FallbackMirrors = listUncountedMirrorCopies(r.record)
-		r.report.RetainsMirrorArchive = mirror != nil || len(r.report.FallbackMirrors) > 0
-	}
-	if mirror == nil {
-		return
-	}
-	// The floor of an epoch in another region includes the fetched writes, which the old owner's disk may lack.
-	isOnlySource := r.choice.intactOwner == nil && findReplica(r.replicas, mirror.Member) != nil
-	if isOnlySource && next.Owner.Region != mirror.Member.Region && next.FindFollower(mirror.Member.Node) == nil {
-		next.Followers = append(next.Followers, &wire.Follower{
-			Member: mirror.Member, Role: mirror.Role, Number: mirror.Number, State: wire.FollowerState_FOLLOWER_STATE_RETIRED,
-		})
+		hasMirror := r.record.FindCountedFollower(wire.Role_ROLE_MIRROR) != nil
+		r.report.RetainsMirrorArchive = hasMirror || len(r.report.FallbackMirrors) > 0
 	}
 }
 

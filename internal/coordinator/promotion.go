@@ -147,11 +147,12 @@ func (r *recovery) replaceMirror(edit *recordEdit, owner *node, p *placementBatc
 	edit.applyAction(replicaset.Remove, replicaset.DecodeAssignment(edit.record.FindFollower(owner.record.Name)))
 	edit.record.MirrorAbsenceNanoseconds = 0 // The old owner gets the whole rebuild_delay.
 	if oldOwner := p.coordinator.nodes[r.record.Owner.Node]; oldOwner != nil {
-		edit.addFollower(oldOwner, wire.Role_ROLE_MIRROR)
-		follower := edit.record.FindFollower(oldOwner.record.Name)
-		follower.HoldsCopy = true
+		mirror := replicaset.Assignment{
+			Member: replicaset.DecodeMember(oldOwner.getMember()), Role: replicaset.Mirror, Content: replicaset.Full,
+		}
+		edit.applyAction(replicaset.AddCounted, mirror)
 		if r.cause != causeHandover || r.choice.intactOwner == nil || oldOwner.isStopping() {
-			follower.State = wire.FollowerState_FOLLOWER_STATE_RETIRED
+			edit.applyAction(replicaset.Retire, mirror)
 		}
 	}
 	p.addMissingFollowers(edit)

@@ -12,8 +12,19 @@ import (
 
 // decodeReplicas returns the followers of record. status describes them, or is nil.
 func (c *Coordinator) decodeReplicas(record *wire.GroupRecord, status *wire.GroupStatus) replicaset.Set {
-	isLost := func(member *wire.Member) bool { return c.findStore(member) == nil }
-	return replicaset.DecodeRecord(record, status, isLost)
+	return replicaset.DecodeRecord(record, status, c.getStoreState)
+}
+
+// getStoreState takes a store for lost only on its node's word. A rebuild infers the store of an
+// absent node from records, which may be outdated.
+func (c *Coordinator) getStoreState(member *wire.Member) replicaset.StoreState {
+	switch n := c.nodes[member.Node]; {
+	case c.findStore(member) != nil:
+		return replicaset.StoreListed
+	case n != nil && n.record.ProcessId == 0:
+		return replicaset.StoreUnknown
+	}
+	return replicaset.StoreLost
 }
 
 func (c *Coordinator) describePolicy(record *wire.GroupRecord) reconciler.Policy {

@@ -32,8 +32,8 @@ func (e *recordEdit) applyActions(replicas replicaset.Set, actions ...replicaset
 
 // applyAction stores an action that depends on no report of the owner.
 func (e *recordEdit) applyAction(kind replicaset.ActionKind, assignment replicaset.Assignment) {
-	replicas := replicaset.DecodeRecord(e.record, nil, func(*wire.Member) bool { return false })
-	e.applyActions(replicas, replicaset.Action{Kind: kind, Assignment: assignment})
+	getStoreState := func(*wire.Member) replicaset.StoreState { return replicaset.StoreListed }
+	e.applyActions(replicaset.DecodeRecord(e.record, nil, getStoreState), replicaset.Action{Kind: kind, Assignment: assignment})
 }
 
 // addFollower counts n in role, unless n is nil.

@@ -379,7 +379,8 @@ func (c *Coordinator) commitEpochs(task *eventloop.Task, recoveries []*recovery)
 			r.err = errConflict
 			continue
 		}
-		if r.record.PendingClone != nil && !r.choice.isLossless { // A forced promotion could serve an empty volume.
+		// A forced promotion could serve an empty volume.
+		if r.record.PendingClone != nil && !r.choice.isLossless && !r.mayHaveServedClone() {
 			r.err = &blockedError{"the clone has lost its owner before it was served"}
 			continue
 		}
@@ -398,7 +399,7 @@ func (c *Coordinator) commitEpochs(task *eventloop.Task, recoveries []*recovery)
 		r.report.FetchedUnixNanoseconds = c.getUnixNanoseconds()
 		next := r.createNextRecord(owner, placement)
 		c.noteReferenceCopy(r, next)
-		c.keepMirrorWrites(r, next)
+		r.keepMirrorWrites()
 		if !r.isPreview {
 			r.report.IncidentId = c.assignIncident(r.group, r.report)
 			transaction := c.addEvents(createGroupPut(next), c.encodeEpochEvents(r, next)...)

@@ -11,6 +11,7 @@ import (
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/replicaset"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -152,7 +153,10 @@ func (c *Coordinator) describeReferenceWait(record *wire.GroupRecord, standby *n
 // dropLostReferenceCopy removes a reference whose store is lost.
 func (c *Coordinator) dropLostReferenceCopy(edit *recordEdit) {
 	record := edit.record
-	if record.ReferenceCopy != nil && (findReferenceCopy(record) == nil || c.findStore(record.ReferenceCopy) == nil) {
+	if record.ReferenceCopy == nil {
+		return
+	}
+	if findReferenceCopy(record) == nil || c.getStoreState(record.ReferenceCopy) == replicaset.StoreLost {
 		clearReferenceCopy(edit.editRecord(), wire.CopyComparison_COPY_COMPARISON_IMPOSSIBLE)
 	}
 }

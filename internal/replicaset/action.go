@@ -35,12 +35,14 @@ type Action struct {
 	Assignment
 }
 
-// ApplyActions returns the set after actions. Except for an addition, each must name a replica.
+// ApplyActions returns the set after actions, as far as RestrictAction permits each of them.
+// Except for an addition, each must name a replica.
 func (s Set) ApplyActions(actions ...Action) Set {
 	if len(actions) > 0 {
 		s.Replicas = slices.Clone(s.Replicas)
 	}
 	for _, action := range actions {
+		action = s.RestrictAction(action)
 		isOnNode := func(r Replica) bool { return r.Node == action.Node }
 		switch action.Kind {
 		case Remove:

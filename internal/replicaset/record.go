@@ -6,20 +6,39 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
+// StoreState is what the quorum knows of a member's store.
+type StoreState uint8
+
+// The values of StoreState.
+const (
+	// StoreListed is the present store of its node.
+	StoreListed StoreState = iota
+	// StoreUnknown is not listed, and its node has not registered with this quorum.
+	StoreUnknown
+	// StoreLost has been replaced by another, or its node has been removed.
+	StoreLost
+)
+
 // DecodeRecord returns the followers of record. status is the owner's report on those followers,
-// or nil. isLost reports whether a store no longer exists.
-func DecodeRecord(record *wire.GroupRecord, status *wire.GroupStatus, isLost func(*wire.Member) bool) Set {
-	set := Set{Replicas: make([]Replica, len(record.Followers)), LastNumber: record.LastFollowerNumber}
+// or nil.
+func DecodeRecord(record *wire.GroupRecord, status *wire.GroupStatus, getStoreState func(*wire.Member) StoreState) Set {
+	set := Set{
+		Owner:           DecodeMember(record.Owner),
+		IsOwnerReported: status != nil && !status.IsSealed,
+		Replicas:        make([]Replica, len(record.Followers)),
+		LastNumber:      record.LastFollowerNumber,
+	}
 	for index, follower := range record.Followers {
-		replica := &set.Replicas[index]
+		replica, storeState := &set.Replicas[index], getStoreState(follower.Member)
 		*replica = Replica{
-			Assignment:  DecodeAssignment(follower),
-			Status:      follower.State,
-			Integrity:   decodeIntegrity(record, follower.Member.Node),
-			Number:      follower.Number,
-			RetainedEnd: follower.RetainedEnd,
-			IsLost:      isLost(follower.Member),
-			Progress:    Progress{IsReported: status != nil},
+			Assignment:     DecodeAssignment(follower),
+			Status:         follower.State,
+			Integrity:      decodeIntegrity(record, follower.Member.Node),
+			Number:         follower.Number,
+			RetainedEnd:    follower.RetainedEnd,
+			IsLost:         storeState != StoreListed,
+			IsLossUnproven: storeState == StoreUnknown,
+			Progress:       Progress{IsReported: status != nil},
 		}
 		if status == nil || replica.IsLost {
 			continue
@@ -52,7 +71,7 @@ func (s Set) EncodeFollowers(record *wire.GroupRecord) {
 
 // DecodeMember converts a stored member.
 func DecodeMember(member *wire.Member) Member {
-	return Member{Node: member.Node, Region: member.Region, StoreID: member.StoreId}
+	return Member{Node: member.GetNode(), Region: member.GetRegion(), StoreID: member.GetStoreId()}
 }
 
 // DecodeAssignment converts the member, the role and the modifiers of a stored follower.

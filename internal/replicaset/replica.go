@@ -108,8 +108,10 @@ type Replica struct {
 	Number uint64
 	// RetainedEnd is the sequence through which a suspended standby holds the group, or 0.
 	RetainedEnd uint64
-	// IsLost means that the store no longer exists.
+	// IsLost means that the quorum lists another store for the node, or none.
 	IsLost bool
+	// IsLossUnproven means that the node has not confirmed that, so the store may still exist.
+	IsLossUnproven bool
 	// IsRepairSource means that the replica may have the last good copy of a corrupt block.
 	IsRepairSource bool
 }

@@ -9,9 +9,9 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-func createReplica(nodeName string, role Role, status Status, content Content) Replica {
+func createReplica(nodeName string, role Role, status Status) Replica {
 	return Replica{
-		Assignment: Assignment{Member: Member{Node: nodeName}, Role: role, Content: content},
+		Assignment: Assignment{Member: Member{Node: nodeName}, Role: role, Content: Full},
 		Status:     status,
 		Progress:   Progress{IsReported: true},
 	}
@@ -40,17 +40,46 @@ func TestCanRemove(t *testing.T) {
 		{"unverified standby", func(_, s *Replica) { s.Integrity = Unverified }, false},
 		{"outgoing standby", func(_, s *Replica) { s.Status = Outgoing }, false},
 		{"lost standby", func(_, s *Replica) { s.IsLost = true }, false},
-		{"mirror's copy without a standby", func(r, s *Replica) { r.Role, s.IsLost = Mirror, true }, true},
+		{"local mirror without a standby", func(r, s *Replica) { r.Role, r.Region, s.IsLost = Mirror, "east", true }, true},
+		{"remote mirror without a standby", func(r, s *Replica) { r.Role, s.IsLost = Mirror, true }, false},
+		{"covered remote mirror", func(r, _ *Replica) { r.Role = Mirror }, true},
+		{"unknown store without a standby", func(r, s *Replica) { r.IsLost, r.IsLossUnproven, s.IsLost = true, true, true }, false},
+		{"covered unknown store", func(r, _ *Replica) { r.IsLost, r.IsLossUnproven = true, true }, true},
 		{"tail without a standby", func(r, s *Replica) { r.Role, r.Content, s.IsLost = Mirror, LogOnly, true }, false},
 	} {
-		set := Set{Replicas: []Replica{
-			createReplica("a", Standby, Retired, Full), createReplica("b", Standby, Counted, Full),
+		set := Set{Owner: Member{Node: "owner", Region: "east"}, IsOwnerReported: true, Replicas: []Replica{
+			createReplica("a", Standby, Retired), createReplica("b", Standby, Counted),
 		}}
 		removed, standby := &set.Replicas[0], &set.Replicas[1]
 		standby.Progress.IsComplete, standby.Progress.IsProtecting = true, true
 		test.change(removed, standby)
 		if actual := set.CanRemove(removed); actual != test.expected {
 			t.Errorf("%s: CanRemove returned %t, expected %t", test.name, actual, test.expected)
+		}
+	}
+}
+
+func TestApplyActionsKeepsAMirrorCopyWithoutProof(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		name        string
+		change      func(*Set)
+		isDiscarded bool
+	}{
+		{"reported owner", func(*Set) {}, true},
+		{"unreported owner", func(s *Set) { s.IsOwnerReported = false }, false},
+		{"owner in another region", func(s *Set) { s.Owner.Region = "west" }, false},
+		{"repair source", func(s *Set) { s.Replicas[0].IsRepairSource = true }, false},
+		{"reference", func(s *Set) { s.Replicas[0].Integrity = Authoritative }, false},
+	} {
+		set := Set{IsOwnerReported: true, Replicas: []Replica{createReplica("a", Mirror, Counted)}}
+		test.change(&set)
+		logOnly := Assignment{Member: set.Replicas[0].Member, Role: Mirror}
+		for _, kind := range []ActionKind{Remove, Reassign, AddCounted} {
+			replica := set.ApplyActions(Action{Kind: kind, Assignment: logOnly}).FindByNode("a")
+			if actual := replica == nil || replica.Content == LogOnly; actual != test.isDiscarded {
+				t.Errorf("%s: after %s the replica is %+v, expected isDiscarded=%t", test.name, kind, replica, test.isDiscarded)
+			}
 		}
 	}
 }
@@ -72,7 +101,7 @@ func TestApplyActions(t *testing.T) {
 		{Suspend, "b", Outgoing, 2, 0},
 		{Retire, "", Retired, 2, 0},
 	} {
-		original := createReplica("a", Standby, Counted, Full)
+		original := createReplica("a", Standby, Counted)
 		original.Number, original.Integrity, original.Progress.AbsentEnd = 2, Unverified, 70
 		set := Set{Replicas: []Replica{original}, LastNumber: 3}
 		action := Action{Kind: test.kind, Assignment: original.Assignment}
@@ -117,7 +146,7 @@ func TestConversionKeepsEveryFieldOfAFollower(t *testing.T) {
 			t.Errorf("createRecord sets field %s in no follower", field.Name())
 		}
 	}
-	DecodeRecord(record, nil, func(*wire.Member) bool { return false }).EncodeFollowers(actual)
+	DecodeRecord(record, nil, func(*wire.Member) StoreState { return StoreListed }).EncodeFollowers(actual)
 	if !proto.Equal(actual, record) {
 		t.Errorf("the record is {%v}, expected {%v}", actual, record)
 	}
@@ -145,8 +174,13 @@ func TestReportDescribesOnlyItsOwnReplica(t *testing.T) {
 		{&wire.GroupStatus{Damage: damage, MirrorBackfill: outOfSpace}, "", isRepairSource, []string{"a", "d"}},
 	} {
 		var actualNodes []string
-		isLost := func(member *wire.Member) bool { return member.Node == test.lostNode }
-		for _, replica := range DecodeRecord(createRecord(), test.status, isLost).Replicas {
+		getStoreState := func(member *wire.Member) StoreState {
+			if member.Node == test.lostNode {
+				return StoreLost
+			}
+			return StoreListed
+		}
+		for _, replica := range DecodeRecord(createRecord(), test.status, getStoreState).Replicas {
 			if test.isMatch(replica) {
 				actualNodes = append(actualNodes, replica.Node)
 			}

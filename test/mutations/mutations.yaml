@@ -71,7 +71,7 @@
   rule: A removed follower stays named until its replacement is complete
   test: TestSeeds
   edits:
-    - file: internal/replicaset/set.go
+    - file: internal/replicaset/discard.go
       old: "slices.ContainsFunc(s.Replicas, coversRemoteRanges)"
       new: "(true || slices.ContainsFunc(s.Replicas, coversRemoteRanges))"
 - name: unverified-standby-covers-ranges
@@ -79,9 +79,38 @@
   package: ./internal/replicaset
   test: TestCanRemove
   edits:
-    - file: internal/replicaset/set.go
+    - file: internal/replicaset/discard.go
       old: " && r.Integrity != Unverified"
       new: ""
+- name: former-mirror-dropped
+  rule: The owner replaces no copy in another region
+  test: TestFormerMirrorKeepsTheLastRemoteCopy
+  edits:
+    - file: internal/replicaset/discard.go
+      old: "return s.isReplacedByOwner(replica)\n\t}"
+      new: "return s.isReplacedByOwner(replica)\n\tcase replica.Role == Mirror:\n\t\treturn true\n\t}"
+- name: action-discards-without-proof
+  rule: Every action on a follower passes the rule for discards
+  package: ./internal/replicaset
+  test: TestApplyActionsKeepsAMirrorCopyWithoutProof
+  edits:
+    - file: internal/replicaset/action.go
+      old: "action = s.RestrictAction(action)"
+      new: "_ = action"
+- name: unknown-store-dropped
+  rule: A store is lost only once its node has registered another
+  test: TestRebuildKeepsACopyWhoseStoreAnotherRecordContradicts
+  edits:
+    - file: internal/replicaset/discard.go
+      old: " && !replica.IsLossUnproven"
+      new: ""
+- name: rebuild-forgets-uncounted-stores
+  rule: A rebuild infers the store of every node that a record names
+  test: TestRebuildKeepsTheLostWritesOfAnAbsentMirror
+  edits:
+    - file: internal/coordinator/rebuild/records.go
+      old: "range p.listUncountedStores()"
+      new: "range p.listUncountedStores()[:0]"
 - name: retired-follower-discards
   rule: A removed follower keeps its ranges
   test: TestSeeds
@@ -996,8 +1025,8 @@
   rule: The record keeps the reference copy in every role
   test: TestRegionFailoverKeepsTheReferenceCopyOfAnAbsentNode
   edits:
-    - file: internal/replicaset/set.go
-      old: "replica.IsAuthoritative() || "
+    - file: internal/replicaset/discard.go
+      old: "r.IsAuthoritative() || "
       new: ""
 - name: owner-releases-reference-copy
   rule: A witness with the reference copy is not released
@@ -2083,7 +2112,7 @@
   rule: The record keeps its retired followers while a copy is optional
   test: TestRebuiltCopyGivesItsSpaceToWrites
   edits:
-    - file: internal/replicaset/set.go
+    - file: internal/replicaset/discard.go
       old: " && !r.Progress.IsEvictable"
       new: ""
 
@@ -3653,13 +3682,20 @@
     - file: internal/coordinator/balance.go
       old: " || role == wire.Role_ROLE_MIRROR)"
       new: ")"
-- name: rebuilt-clone-pending
-  rule: A rebuild of the quorum leaves no clone pending
+- name: rebuilt-clone-refused-failover
+  rule: A clone that an absent owner may have served fails over after a rebuild
   test: TestRebuildDoesNotAbandonServedClone
   edits:
-    - file: internal/coordinator/rebuild/records.go
-      old: "record.PendingClone = nil"
-      new: "_ = record"
+    - file: internal/coordinator/rebuilt_clones.go
+      old: "return record.MinNextEpoch != 0"
+      new: "return false"
+- name: rebuilt-clone-served
+  rule: A rebuild of the quorum serves no clone that lacks a remote copy
+  test: TestRebuildKeepsACloneWithoutARemoteCopyPending
+  edits:
+    - file: internal/coordinator/rebuilt_clones.go
+      old: " && mayHaveWrites"
+      new: " && (true || mayHaveWrites)"
 
 # Events and incidents.
 - name: failover-without-event

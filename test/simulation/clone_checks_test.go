@@ -63,7 +63,7 @@ func (s *simulation) addCloneEntry(e *epochModel) {
 
 // observeClone runs when the quorum commits a change of g.
 func (s *simulation) observeClone(g *groupModel, previous *wire.GroupRecord) {
-	if previous.PendingClone == nil || g.record.PendingClone != nil || g.record.MinNextEpoch != 0 {
+	if previous.PendingClone == nil || g.record.PendingClone != nil {
 		return
 	}
 	s.countPath("clone completed")
@@ -71,7 +71,7 @@ func (s *simulation) observeClone(g *groupModel, previous *wire.GroupRecord) {
 	mayHoldBase := func(follower *wire.Follower) bool {
 		i := s.findNode(follower.Member.Node).instance
 		isUnknown := i == nil || s.isStoreLost(follower.Member)
-		return follower.Member.Region != g.record.Owner.Region &&
+		return follower.Member.Region != previous.Owner.Region &&
 			(isUnknown || i.store.GetReplica(g.id).Ranges[0].End > 0)
 	}
 	if !slices.ContainsFunc(previous.Followers, mayHoldBase) {

@@ -101,6 +101,7 @@ func (s *simulation) observeGroup(t *term, id uint64, event quorum.Event) {
 	}
 	s.checkFollowers(g, previous)
 	s.checkDroppedFollowers(g, previous)
+	s.checkRecordDiscards(g, previous)
 	s.checkSnapshots(g)
 	s.observeClone(g, previous)
 	s.observeSettings(g, previous)

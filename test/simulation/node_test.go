@@ -72,6 +72,7 @@ type instance struct {
 	hasDiskError                   bool
 
 	observedPosition store.Position
+	contents         *storeContents
 	decodedMetadata  map[store.GroupID]decodedMetadata
 	// unsequenced holds the submitted writes that have no sequence yet, in order.
 	unsequenced    []*operation
@@ -224,6 +225,7 @@ func (i *instance) inspectInstance() {
 			i.node.releaseFiller()
 		}
 		i.observeAppends()
+		i.observeDiscards()
 		return
 	}
 	n, s := i.node, i.simulation

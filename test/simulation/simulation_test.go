@@ -69,6 +69,8 @@ type simulation struct {
 	groups  []*groupModel
 	clients clientState
 	faults  faultState
+	// storeContents has an entry for each process that has served, in that order.
+	storeContents []*storeContents
 	// divergentNode, unless it is nil, has a replica that the scenario has made incorrect.
 	divergentNode *node
 	// divergentCopyNodes may be filled from divergentNode.

@@ -57,7 +57,6 @@ func deriveRecords(nodes []*wire.NodeRecord, dumps []Dump, emptyQuorumID uint64)
 		record.LastSnapshotId += CounterMargin
 		// An unreachable owner may have reset a remote copy under a later record.
 		record.IsRemotePrefixWhole = record.IsRemotePrefixWhole && g.hasOwnerRecord
-		record.PendingClone = nil // An unreachable owner may have served the clone, which must then not be abandoned.
 		if record.Name != "" {
 			record.LastVolumeId += volumeIDMargin
 		}
@@ -171,12 +170,28 @@ func (p *Plan) inferIdentities(dumps []Dump) {
 			}
 		}
 	}
-	// A node without a role may still hold a report's lost writes. A role's store is the later one.
-	for _, report := range p.listReportsByRecency() {
-		for _, holder := range report.ListArchiveSources() {
-			noteIdentity(holder.GetNode(), holder.GetStoreId(), 0)
+	for _, member := range p.listUncountedStores() {
+		noteIdentity(member.GetNode(), member.GetStoreId(), 0)
+	}
+}
+
+// listUncountedStores returns every other store that a record names, since each may hold a copy or
+// lost writes. Of two stores of one node, the one that is more likely to exist comes first.
+func (p *Plan) listUncountedStores() (members []*wire.Member) {
+	for _, g := range p.groups {
+		for _, follower := range g.record.Followers {
+			members = append(members, follower.Member)
 		}
 	}
+	reports := p.listReportsByRecency()
+	for _, report := range reports {
+		members = append(members, report.ListArchiveSources()...)
+		members = append(members, report.ListRetainingMirrors()...)
+	}
+	for _, report := range reports {
+		members = append(members, report.ListMirrors()...)
+	}
+	return members
 }
 
 // listReportsByRecency returns the reports of all groups, newest first. Those that await their

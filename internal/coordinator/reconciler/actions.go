@@ -16,6 +16,7 @@ func SelectActions(target Target, replicas replicaset.Set) []replicaset.Action {
 	}
 	members := listMembers(target, replicas)
 	for _, m := range members {
+		m.Assignment = replicas.RestrictAction(replicaset.Action{Kind: replicaset.Reassign, Assignment: m.Assignment}).Assignment
 		addAction(selectMemberAction(m, replicas.FindByNode(m.Node)), m.Assignment)
 	}
 
@@ -67,10 +68,10 @@ func listMembers(target Target, replicas replicaset.Set) []member {
 			slot = Slot{Holder: slot.Replacement}
 		}
 		if slot.Holder != nil {
-			counted = append(counted, createMember(*slot.Holder, replicaset.Counted, replicas))
+			counted = append(counted, member{*slot.Holder, replicaset.Counted})
 		}
 		if slot.Replacement != nil {
-			learners = append(learners, createMember(*slot.Replacement, replicaset.Learner, replicas))
+			learners = append(learners, member{*slot.Replacement, replicaset.Learner})
 		}
 	}
 	return append(counted, learners...)
@@ -82,16 +83,6 @@ func hasCaughtUp(replacement *replicaset.Assignment, replicas replicaset.Set) bo
 	}
 	learner := replicas.FindByRole(replacement.Role, replicaset.Learner)
 	return learner.IsCaughtUp() && learner.Member == replacement.Member
-}
-
-// createMember keeps the copy of a mirror that is a repair source, which LogOnly content would
-// free.
-func createMember(assignment replicaset.Assignment, status replicaset.Status, replicas replicaset.Set) member {
-	replica := replicas.FindByNode(assignment.Node)
-	if assignment.Role == replicaset.Mirror && replica != nil && replica.IsRepairSource {
-		assignment.Content = replicaset.Full
-	}
-	return member{Assignment: assignment, status: status}
 }
 
 // selectMemberAction returns the action that brings replica, which may be nil, closer to m, or "".

@@ -11,9 +11,8 @@ func SelectFailoverActions(group *Group, cluster ClusterView, formerOwnerNode st
 	witness := p.findFailoverWitness()
 	for _, r := range group.Replicas.Replicas {
 		action := replicaset.Action{Kind: replicaset.Retire, Assignment: r.Assignment}
-		isTailMirror := r.Role == replicaset.Mirror && r.Content == replicaset.LogOnly && !r.IsAuthoritative()
 		switch {
-		case r.Node == group.Owner.Node || isTailMirror:
+		case r.Node == group.Owner.Node:
 			action.Kind = replicaset.Remove
 		case witness != nil && r.Node == witness.Node:
 			action.Kind, action.Assignment = replicaset.Reassign, *p.createAssignment(r.Node, replicaset.Witness)

@@ -171,8 +171,6 @@ func (p *planner) chooseMirrorContent(slot Slot) replicaset.Content {
 		return replicaset.Full
 	case slot.Replacement == nil && isStateKnown && p.getNode(holder).IsLeaving:
 		return replicaset.LogOnly // The owner releases only a mirror without a copy.
-	case p.Replicas.FindByNode(holder.Node).IsAuthoritative():
-		return holder.Content
 	case progress.IsEvicted || p.Policy.MirrorContent != replicaset.Full:
 		return replicaset.LogOnly
 	case holder.Content == replicaset.Full:

@@ -51,8 +51,12 @@ func (p *planner) selectRelease(replica *replicaset.Replica) (replicaset.ActionK
 		return "", FloorUnchanged
 	case p.Replicas.CanRemove(replica):
 		return replicaset.Remove, FloorUnchanged
+	case replica.MayGrantLease():
+		return replicaset.StopCounting, FloorUnchanged
+	case replica.Status != replicaset.Retired:
+		return replicaset.Retire, FloorUnchanged
 	}
-	return replicaset.StopCounting, FloorUnchanged
+	return "", FloorUnchanged
 }
 
 // selectRetirement decides the second step of the removal of outgoing.

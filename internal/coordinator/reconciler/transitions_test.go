@@ -305,6 +305,11 @@ func TestMirrorTransitions(t *testing.T) {
 			f.drainNode("east-3")
 			f.addReplica("east-2", replicaset.Standby, replicaset.Retired, replicaset.Full).Integrity = replicaset.Authoritative
 		}, []string{"add-counted east-2 full-mirror", "wait"}},
+		{"former mirror on a full node awaits the standby", func(f *fixture) {
+			f.addReplica("north-2", replicaset.Mirror, replicaset.Retired, replicaset.Full)
+			f.Policy.MirrorCopyRegion, f.nodes["north-2"].IsEvictingMirrors = "north", true
+			f.getReplica("west-1").Progress.IsComplete = false
+		}, []string{"wait", "remove north-2", "steady"}},
 		{"mirrors are disabled", func(f *fixture) { f.Policy.HasMirror = false }, []string{"remove east-2", "steady"}},
 		{"mirror succeeds", func(f *fixture) { f.Policy.NeedsSuccessor = true }, []string{
 			"reassign east-2 successor", "wait",
@@ -366,8 +371,8 @@ func TestSharedRegionTransitions(t *testing.T) {
 	t.Parallel()
 	shareRegion := func(f *fixture) {
 		f.failRegion("north")
-		f.Replicas = f.Replicas.ApplyActions(replicaset.Action{
-			Kind: replicaset.Remove, Assignment: f.getReplica("north-1").Assignment,
+		f.Replicas.Replicas = slices.DeleteFunc(f.Replicas.Replicas, func(r replicaset.Replica) bool {
+			return r.Node == "north-1"
 		})
 		f.addReplica("west-2", replicaset.Witness, replicaset.Counted, replicaset.LogOnly)
 		f.reportProgress()

@@ -71,7 +71,7 @@ func (p *planner) chooseWitnessCopy(t remoteTarget) *replicaset.Assignment {
 			holder = p.createAssignment(name, replicaset.Witness)
 			holder.Content = replicaset.Full
 		}
-	case node.IsEvictingWitnesses && witness.ReceivesLog() && p.findReplica(t.standby.Holder).IsCaughtUp():
+	case node.IsEvictingWitnesses && witness.ReceivesLog() && p.Replicas.IsReplacedByStandby(witness):
 		if node.CanEvictWitnessCopy {
 			holder.Content = replicaset.LogOnly
 		}

@@ -1,0 +1,61 @@
+package replicaset
+
+import "slices"
+
+// A node frees a replica when the record no longer names it, and a mirror's copy when the record
+// asks only for the log. ApplyActions passes every action through RestrictAction, so no change of a
+// record does either without proof. The proof is always the owner or a permanent standby, whose
+// copies no node evicts, so two concurrent discards cannot rely on each other.
+// journal/discarding-copies.md lists the paths.
+
+// RestrictAction returns action if it discards no data that the group may need. Otherwise it returns
+// the nearest action that keeps the data: a removal becomes a retirement, and a mirror keeps its copy.
+func (s Set) RestrictAction(action Action) Action {
+	replica := s.FindByNode(action.Node)
+	switch {
+	case replica == nil || replica.Node == s.Owner.Node: // A promoted follower keeps its data.
+	case action.Kind == Remove:
+		if !s.CanRemove(replica) {
+			action = Action{Kind: Retire, Assignment: replica.Assignment}
+		}
+	case action.Role == Mirror && action.Content == LogOnly && action.Member == replica.Member:
+		if (replica.Content == Full || replica.isIrreplaceable()) && !s.isReplacedByOwner(replica) {
+			action.Content = Full
+		}
+	}
+	return action
+}
+
+// CanRemove reports whether the node of replica may free its data: no lease depends on the replica,
+// and its store is lost or a reachable one replaces it.
+func (s Set) CanRemove(replica *Replica) bool {
+	switch {
+	case replica.MayGrantLease():
+		return false
+	case replica.IsLost && !replica.IsLossUnproven:
+		return replica.Progress.IsReported
+	case replica.Role == Mirror && replica.Region == s.Owner.Region:
+		return s.isReplacedByOwner(replica)
+	}
+	return replica.Status == Retired && replica.Progress.IsReported && s.IsReplacedByStandby(replica)
+}
+
+// isReplacedByOwner reports whether the owner has the blocks of replica in the same region.
+func (s Set) isReplacedByOwner(replica *Replica) bool {
+	return s.IsOwnerReported && replica.Region == s.Owner.Region && !replica.isIrreplaceable()
+}
+
+// IsReplacedByStandby reports whether the group survives the loss of the owner's region without replica.
+func (s Set) IsReplacedByStandby(replica *Replica) bool {
+	return !replica.isIrreplaceable() && slices.ContainsFunc(s.Replicas, coversRemoteRanges)
+}
+
+// coversRemoteRanges reports whether r alone makes the group survive the loss of the owner's
+// region.
+func coversRemoteRanges(r Replica) bool {
+	isPermanent := r.Status == Counted && !r.IsLost && !r.Progress.IsEvictable
+	return isPermanent && r.Integrity != Unverified && r.Progress.IsComplete && r.Progress.IsProtecting
+}
+
+// isIrreplaceable reports whether the other replicas may have the ranges of r with wrong blocks.
+func (r *Replica) isIrreplaceable() bool { return r.IsAuthoritative() || r.IsRepairSource }
