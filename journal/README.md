@@ -12,6 +12,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [One admission rule](flow.md)
 - [Latency under packet loss, beside bulk load and through a silent standby](link-states.md)
 - [A budget from the sustained load](load-budget.md)
+- [The loss window through a crash or a move](loss-window-worst-cases.md)
 - [Guaranteed bandwidth](guaranteed-bandwidth.md)
 - [Measuring a young or intermittent load](young-load.md)
 - [Small writes beside a volume's bulk writes](overtaking.md)

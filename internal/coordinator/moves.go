@@ -163,7 +163,7 @@ func (c *Coordinator) runMoves(task *eventloop.Task) {
 		// A batch waits for the slowest of its nodes, so each has the groups of one owner.
 		batches := c.admitMoves(c.getTime())
 		for _, owner := range batches.nodes {
-			c.SpawnTask(func(task *eventloop.Task) { c.recoverGroups(task, batches.items[owner]) })
+			c.SpawnTask(func(task *eventloop.Task) { c.drainAndMove(task, owner, batches.items[owner]) })
 		}
 	}
 	q.isRunning = false

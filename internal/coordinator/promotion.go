@@ -61,7 +61,11 @@ func (c *Coordinator) HandOverGroup(task *eventloop.Task, name string, isOwnerSl
 		cause = causeSlowOwner
 	}
 	r := c.newRecovery(g, cause)
-	c.recoverGroups(task, []*recovery{r})
+	moves, deadline := []*recovery{r}, c.getTime()+maxDrainTime
+	for draining := moves; !isOwnerSlow && len(draining) > 0; {
+		_, draining = c.drainLogs(task, c.nodes[g.record.Owner.Node], draining, deadline)
+	}
+	c.finishDrainedMoves(task, moves)
 	return r.err
 }
 

@@ -22,6 +22,7 @@ func (c *Coordinator) addLossBounds(r *recovery) {
 			report.SurvivedBeforeUnixNanoseconds = max(report.SurvivedBeforeUnixNanoseconds, earliest)
 		}
 	}
+	report.LastHolderContactUnixNanoseconds = c.findLastHolderContact(r)
 	report.ClockCorrectionNanoseconds = c.findClockCorrection(r)
 	report.AcknowledgedUntilUnixNanoseconds = c.findLastAcknowledgementBound(r)
 	for _, volume := range r.record.Volumes {

@@ -21,6 +21,8 @@ func (o *owner) isWithinLossWindow(sequence store.Sequence, now time.Duration) b
 		return false
 	case sequence > o.confirmed && (o.engine.isShuttingDown || isLargeRecord(&o.getEntry(sequence).record)):
 		return false
+	case o.exceedsMovedLog(sequence, 0, now):
+		return false
 	case sequence > o.confirmed && (o.standby.overtakesStarvedWrite(sequence) || o.witness.overtakesStarvedWrite(sequence)):
 		return false
 	case o.isStandbyBypassed() && o.witness.hasBudgetFor(sequence, now):

@@ -116,7 +116,7 @@ type Engine struct {
 	activeSenders       []*sender
 	// batch is the one that a sender is filling.
 	batch batch
-	// interruptedRecords are parts of large records from log sessions that have ended, oldest first.
+	// interruptedRecords are parts of records from log sessions that have ended, oldest first.
 	interruptedRecords []interruptedRecord
 
 	admission        admissionState
@@ -260,7 +260,7 @@ func (e *Engine) runTick() {
 	if e.IsReady() {
 		e.updateRegionBacklogs(now)
 		e.updateRegionShares()
-		e.offerTailsOfSilentOwners(now)
+		e.offerTailsOfAbsentOwners(now)
 		e.connectToSilentOwners(now)
 		e.sendTailOffers(now)
 		e.transfers.ExpireTailBuffers(now)

@@ -36,6 +36,7 @@ type group struct {
 	// replyMark is that of the last owner in this process, or of the last whose mirror it was.
 	replyMark replyMark
 	arrivals  []arrival
+	tail      groupTail
 	// membership is the record's entry for this store, if it is a counted follower or a learner.
 	membership   *wire.Follower
 	inbound      inboundStream

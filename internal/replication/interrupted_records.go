@@ -4,15 +4,20 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/replication/flow"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// A large record can take a minute of a slow link, so a follower keeps its part when the session ends.
-// The next session begins the record again. The follower then reports its prefix, and the owner skips it.
-// The follower verifies the checksums of the whole record as usual.
+// A record can take seconds of a slow link, and a large one a minute. So a follower keeps its part when the
+// stream ends. The next stream begins the record again. The follower then reports its prefix, and the owner
+// skips it. The follower verifies the checksums of the whole record as usual. A tail's fetch uses the prefix too.
 
-const interruptedRecordLifetime = time.Minute
+const (
+	interruptedRecordLifetime = time.Minute
+	// The owner sends a window before the report of a prefix arrives, so a shorter prefix saves nothing.
+	minKeptPrefixBytes = flow.MinWindowBytes
+)
 
 type interruptedRecord struct {
 	group  *group
@@ -23,10 +28,17 @@ type interruptedRecord struct {
 	expiry time.Duration
 }
 
-// keepInterruptedRecord saves inbound.partial. Its memory stays reserved (reserveAssemblyMemory).
+// keepInterruptedRecord takes inbound.partial, which may be nil. Its memory stays reserved (reserveAssemblyMemory).
 func (g *group) keepInterruptedRecord() {
 	e, record := g.engine, g.inbound.partial
+	if record == nil {
+		return
+	}
+	g.inbound.partial = nil
 	record.Data = record.Data[:max(len(record.Data), g.inbound.prefixBytes)]
+	if len(record.Data) < minKeptPrefixBytes && !isLargeRecord(record) {
+		return
+	}
 	e.interruptedRecords = append(e.interruptedRecords, interruptedRecord{
 		group: g, epoch: g.getEpoch(), record: record,
 		region: g.inbound.receiver.link.peer.record.GetRegion(), expiry: e.getTime() + interruptedRecordLifetime,
@@ -38,7 +50,9 @@ func (e *Engine) dropExpiredRecords(now time.Duration) {
 	e.interruptedRecords = slices.DeleteFunc(e.interruptedRecords, func(kept interruptedRecord) bool {
 		g, sequence := kept.group, kept.record.Sequence
 		isPassed := sequence <= g.end || g.mirror != nil && sequence <= g.mirror.getEnd()
-		return now >= kept.expiry || isPassed || !g.canFollow(uint64(kept.epoch), g.membership.GetNumber())
+		// The next epoch inherits every small record that has a reply, and usually omits a large one.
+		isOmitted := isLargeRecord(kept.record) && !g.canFollow(uint64(kept.epoch), g.membership.GetNumber())
+		return now >= kept.expiry || isPassed || isOmitted || g.membership == nil
 	})
 }
 
@@ -59,10 +73,11 @@ func (e *Engine) countInterruptedBytes(region string) (byteCount int) {
 	return byteCount
 }
 
-// findInterruptedRecord returns an index of Engine.interruptedRecords, or -1.
-func (g *group) findInterruptedRecord(sequence store.Sequence) int {
+// findInterruptedRecord returns the index of a prefix of record in Engine.interruptedRecords, or -1.
+func (g *group) findInterruptedRecord(record *store.Record) int {
 	return slices.IndexFunc(g.engine.interruptedRecords, func(kept interruptedRecord) bool {
-		return kept.group == g && kept.epoch == g.getEpoch() && kept.record.Sequence == sequence
+		return kept.group == g && kept.record.Epoch == record.Epoch && kept.record.Sequence == record.Sequence &&
+			slices.Equal(kept.record.Checksums, record.Checksums)
 	})
 }
 
@@ -70,7 +85,7 @@ func (g *group) findInterruptedRecord(sequence store.Sequence) int {
 func (g *group) resumeInterruptedRecord() {
 	e, record := g.engine, g.inbound.partial
 	g.inbound.prefixBytes = 0
-	index := g.findInterruptedRecord(record.Sequence)
+	index := g.findInterruptedRecord(record)
 	if index < 0 {
 		return
 	}
@@ -97,7 +112,7 @@ func (p *peer) applyHeldPrefixes(prefixes []*wire.RecordPrefix) {
 func (s *stream) skipPrefix(prefix *wire.RecordPrefix) bool {
 	byteCount := int(prefix.ByteCount)
 	isInRecord := store.Sequence(prefix.Sequence) == s.position+1 && s.fragmentBytes > 0
-	if !isInRecord || byteCount <= s.fragmentBytes || byteCount >= s.getLargeRecordBytes() {
+	if !isInRecord || byteCount <= s.fragmentBytes || byteCount >= getWholeBytes(&s.owner.getEntry(s.position+1).record) {
 		return false
 	}
 	s.fragmentBytes = byteCount

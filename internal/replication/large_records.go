@@ -124,7 +124,7 @@ func (s *stream) updatePartialBytes() {
 // reserveAssemblyMemory reports whether the group may begin to receive a large record.
 // The mirrors have a limit of their own, so that slow links between regions stop none of them.
 // An interrupted record keeps its reservation, but only against its own region, whose link may stay cut.
-func (g *group) reserveAssemblyMemory(sequence store.Sequence) bool {
+func (g *group) reserveAssemblyMemory(record *store.Record) bool {
 	e, r := g.engine, g.inbound.receiver
 	assemblyBytes := e.countInterruptedBytes(r.link.peer.record.GetRegion())
 	g.inbound.partial = nil
@@ -133,7 +133,7 @@ func (g *group) reserveAssemblyMemory(sequence store.Sequence) bool {
 			assemblyBytes += l.receiver.updateAssemblyBytes()
 		}
 	}
-	if uint64(assemblyBytes) >= e.options.MaxRetainedBytes/2 && g.findInterruptedRecord(sequence) < 0 {
+	if uint64(assemblyBytes) >= e.options.MaxRetainedBytes/2 && g.findInterruptedRecord(record) < 0 {
 		return false
 	}
 	r.assemblingGroups = append(r.assemblingGroups, g)
@@ -156,6 +156,5 @@ func (r *receiver) dropLargeRecords() {
 	r.updateAssemblyBytes()
 	for _, g := range r.assemblingGroups {
 		g.keepInterruptedRecord()
-		g.inbound.partial = nil
 	}
 }

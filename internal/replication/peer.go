@@ -27,8 +27,8 @@ type peer struct {
 	// Until keepSessionsDeadline, the lease session and the log session stay open without a stream.
 	keepSessionsDeadline time.Duration
 
-	// areTailsOffered means that this node has offered the tails of the peer during its present silence.
-	areTailsOffered bool
+	// heldReplies are due in the next PeerMessage.HeldReplies.
+	heldReplies []*wire.GroupTail
 
 	leaseState
 	grantState
@@ -229,6 +229,8 @@ func (e *Engine) HandleMessage(session Session, message *Message) {
 		e.acceptTailOffer(l, kind.TailOffer)
 	case *wire.PeerMessage_TailReply:
 		e.applyTailReply(kind.TailReply)
+	case *wire.PeerMessage_HeldReplies:
+		e.applyHeldReplies(kind.HeldReplies)
 	case *wire.PeerMessage_LogBatch:
 		if l.receiver != nil {
 			l.receiver.receiveBatch(message)

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/pool"
@@ -24,6 +25,8 @@ type receiver struct {
 	savedBytes uint64
 	// assemblingGroups may have a large record in inbound.partial.
 	assemblingGroups []*group
+	// fetchingGroups delay their confirmations until they have fetched a tail.
+	fetchingGroups []*group
 	// heldPrefixes are due in the next reply.
 	heldPrefixes []*wire.RecordPrefix
 	effects      receivedEffects
@@ -196,6 +199,7 @@ func (r *receiver) startStream(start *wire.StreamStart, copies *wire.CompleteCop
 	if !g.canFollow(record.Epoch, start.FollowerNumber) {
 		return
 	}
+	g.keepInterruptedRecord()
 	g.inbound = inboundStream{receiver: r, isFlowing: !start.IsProbe}
 	g.transfer.SetCompleteCopies(copies)
 	g.endProof.applyStart(start)
@@ -239,7 +243,7 @@ func (g *group) receiveData(piece *store.Record) {
 		g.inbound.partial = nil
 		g.receiveRecord(piece)
 		return
-	case piece.Sequence != 0 && isLargeRecord(piece) && !g.reserveAssemblyMemory(piece.Sequence):
+	case piece.Sequence != 0 && isLargeRecord(piece) && !g.reserveAssemblyMemory(piece):
 		g.stopStream()
 		return
 	case piece.Sequence != 0:
@@ -309,6 +313,10 @@ func (r *receiver) prepareReply() {
 		if g.inbound.receiver != r || !g.inbound.isConfirmationDue {
 			continue
 		}
+		if g.transfer.IsFetchingInheritedLog() { // The new owner would send the same records.
+			g.inbound.isConfirmationDue, r.fetchingGroups = false, append(r.fetchingGroups, g)
+			continue
+		}
 		confirmation := wire.Confirmation{
 			GroupID: uint64(g.id), Epoch: uint64(g.getEpoch()), FollowerNumber: g.membership.Number, IsStopped: g.inbound.isStopped,
 			RangeBounds: r.rangeBounds[:0],
@@ -329,6 +337,8 @@ func (r *receiver) prepareReply() {
 		}
 		r.reply.AppendConfirmation(&confirmation)
 	}
+	r.fetchingGroups = slices.DeleteFunc(r.fetchingGroups, func(g *group) bool { return !g.transfer.IsFetchingInheritedLog() })
+	r.reply.IsFetchingTail = len(r.fetchingGroups) > 0
 	clear(r.changedGroups)
 	r.changedGroups = r.changedGroups[:0]
 }

@@ -23,9 +23,16 @@ type roleIndex struct {
 	// tailHolders maps the owner of each group of which this node is the standby or the witness
 	// to the names of the nodes that hold its unconfirmed writes: itself and its mirrors.
 	tailHolders map[string][]string
+	// mirroredOwners divides mirrors by their owners.
+	mirroredOwners []mirroredOwner
 	// tenants has the tenant of each group.
 	tenants        map[string]bool
 	unlistedGroups []*wire.UnlistedGroup
+}
+
+type mirroredOwner struct {
+	process ownerProcess
+	groups  []*group
 }
 
 // getRoleIndex requires that the engine is ready, since its identity may change until then.
@@ -50,6 +57,16 @@ func (x *roleIndex) addTailHolders(record *wire.GroupRecord) {
 	}
 }
 
+func (x *roleIndex) addMirror(g *group) {
+	x.mirrors = append(x.mirrors, g)
+	process := getOwnerProcess(g.metadata.Record)
+	index := slices.IndexFunc(x.mirroredOwners, func(other mirroredOwner) bool { return other.process == process })
+	if index < 0 {
+		index, x.mirroredOwners = len(x.mirroredOwners), append(x.mirroredOwners, mirroredOwner{process: process})
+	}
+	x.mirroredOwners[index].groups = append(x.mirroredOwners[index].groups, g)
+}
+
 func (x *roleIndex) addGroup(g *group) {
 	x.tenants[g.metadata.Record.GetTenant()] = true
 	if g.isUnlisted() {
@@ -64,7 +81,7 @@ func (x *roleIndex) addGroup(g *group) {
 	}
 	role := g.metadata.Record.FindFollower(g.engine.options.NodeName).GetBaseRole()
 	if role == wire.Role_ROLE_MIRROR {
-		x.mirrors = append(x.mirrors, g)
+		x.addMirror(g)
 		if !g.isSuccessor() && !g.isReferenceCopy() {
 			x.evictableMirrors = append(x.evictableMirrors, g)
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/replication/transfer"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -21,6 +22,10 @@ type pendingSeal struct {
 func (e *Engine) sealGroups(request *wire.SealRequest, reply func(*wire.NodeResponse)) {
 	if request.IsFence {
 		reply(e.fenceGroups(request.Records))
+		return
+	}
+	if request.DrainsLog {
+		e.scheduler.SpawnTask(func(task *eventloop.Task) { reply(e.drainLogs(task, request.Records)) })
 		return
 	}
 	now := e.getTime()
@@ -55,19 +60,22 @@ func (g *group) sealEpoch() {
 	e, record := g.engine, g.metadata.Record
 	g.metadata.SealedEpoch = record.Epoch
 	g.metadata.SealedEnd = uint64(g.end)
-	g.transfer.StoreTailBuffer()
+	bufferedRecords := g.transfer.TakeTailBuffer()
+	g.keepInterruptedRecord()
 	g.inbound = inboundStream{}
 	g.changeCount++
 	g.stopOwner()
 	g.closeInvalidHandles()
 	if g.mirror != nil {
-		g.offerMirrorTail()
+		g.offerMirrorTail(sealedOfferDelay)
 	}
 	// A mirror tells the owner too, or a recovery that sealed nothing else would leave the group without one.
 	if record.Owner.Node != e.options.NodeName {
 		g.addPendingSeal(nil)
 	}
 	g.saveMetadata()
+	// A crash keeps a prefix of the mutations. Without the seal, these records would count as confirmed.
+	g.transfer.StoreSealedTail(bufferedRecords)
 }
 
 func (g *group) describeReplica(now time.Duration) *wire.SealResult {

@@ -43,6 +43,8 @@ type sender struct {
 	partialBytes [flow.SizeClassCount]int
 	// hasFailed means that the last session ended and the present one has not answered yet.
 	hasFailed bool
+	// isFetchingTail is that of the session's last reply.
+	isFetchingTail bool
 	// isWatchingSilence means that the timer of watchSilence is set.
 	isWatchingSilence bool
 	// lastStripeTime is when a stall last added a stripe to the session.
@@ -183,7 +185,7 @@ func (s *sender) appendReadyEntries(b *batch, limitBytes int, now time.Duration)
 
 // resetSession restarts every stream, since the peer may lack anything that it has not confirmed.
 func (s *sender) resetSession() {
-	s.link, s.hasFailed = nil, s.peer.streamCount > 0
+	s.link, s.hasFailed, s.isFetchingTail = nil, s.peer.streamCount > 0, false
 	s.flow.ResetSession()
 	for _, o := range s.peer.engine.owners {
 		for _, next := range o.getStreamSlots() {
@@ -273,6 +275,7 @@ func (s *sender) applyReply(reply *wire.LogReply) {
 	}
 	s.watchSilence(now)
 	s.peer.applySpace(reply.Space, now)
+	s.isFetchingTail = reply.IsFetchingTail
 	s.peer.applyHeldPrefixes(reply.HeldPrefixes)
 	if err := reply.VisitConfirmations(func(confirmation wire.Confirmation) { e.applyConfirmation(s.peer, &confirmation, now) }); err != nil {
 		e.logger.Error("a peer sent an invalid message", "peer", s.peer.name, "error", err)

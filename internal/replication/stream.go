@@ -32,6 +32,8 @@ type stream struct {
 	position      store.Sequence
 	fragmentBytes int
 	sentHorizon   store.Sequence
+	// sentFirstHeld is the last value of reportHeldReplies since the stream's start.
+	sentFirstHeld store.Sequence
 	// skipTime is when skipConfirmedLog last advanced position.
 	skipTime time.Duration
 	// partialBytes is the stream's part of sender.partialBytes, for the record partialSequence.
@@ -154,7 +156,7 @@ func (s *stream) setActive(isActive bool) {
 // still has that, and otherwise gets the tail first: a new range at the horizon.
 func (s *stream) restartStream() {
 	o := s.owner
-	s.isStarted, s.fragmentBytes, s.commands = false, 0, nil
+	s.isStarted, s.fragmentBytes, s.commands, s.sentFirstHeld = false, 0, nil, 0
 	canContinue := s.hasConfirmation && s.end >= o.logStart
 	switch {
 	case s.isMirror() && s.keepsFullCopy() && canContinue:
@@ -191,10 +193,16 @@ func (s *stream) getLimit() store.Sequence {
 	if s.isMirror() {
 		return max(s.owner.committing, s.owner.durable)
 	}
-	if s.isDeferred(s.owner.engine.getTime()) {
+	if now := s.owner.engine.getTime(); s.isAwaitingFollowerEnd() || s.mustYieldToTailFetch(now) || s.isDeferred(now) {
 		return s.position
 	}
 	return s.owner.durable
+}
+
+// isAwaitingFollowerEnd reports whether the next record is inherited, and the remote follower may
+// already have it from the previous owner or from a tail.
+func (s *stream) isAwaitingFollowerEnd() bool {
+	return !s.hasConfirmation && s.position < s.owner.fork && !s.isMirror()
 }
 
 // scheduleSend notes that the log has grown.
@@ -331,6 +339,11 @@ func (e *Engine) applyConfirmation(p *peer, confirmation *wire.Confirmation, now
 		return
 	}
 	o := s.owner
+	if s.isAwaitingFollowerEnd() && s.isFlowing() {
+		s.position = max(s.position, min(end, o.durable))
+		s.updateShare()
+		s.enqueueStream()
+	}
 	s.hasConfirmation, s.rangeBounds, s.end = true, append(s.rangeBounds[:0], bounds...), end
 	s.isSynchronized, s.backfill = confirmation.IsMirrorSynchronized, confirmation.Backfill
 	s.isMirrorComplete = confirmation.IsMirrorComplete

@@ -16,8 +16,28 @@ func (p *peer) isSuspected(now time.Duration) bool {
 	return p != nil && p.getSilence(now) > suspicionTimeout
 }
 
+// ownerProcess identifies the only process that serves an epoch. A rebuilt record has incarnation 0.
+type ownerProcess struct {
+	nodeName             string
+	storeID, incarnation uint64
+}
+
+func getOwnerProcess(record *wire.GroupRecord) ownerProcess {
+	return ownerProcess{nodeName: record.Owner.Node, storeID: record.Owner.StoreId, incarnation: record.OwnerIncarnation}
+}
+
+// hasReplaced reports whether p runs a later process or another store, whose heartbeats say nothing about process.
+func (p *peer) hasReplaced(process ownerProcess) bool {
+	return process.incarnation != 0 && p.incarnation > process.incarnation || p.record != nil && p.record.StoreId != process.storeID
+}
+
 func (g *group) isOwnerSuspected(now time.Duration) bool {
-	return g.membership != nil && g.engine.peers[g.metadata.Record.Owner.Node].isSuspected(now)
+	if g.membership == nil {
+		return false
+	}
+	process := getOwnerProcess(g.metadata.Record)
+	p := g.engine.peers[process.nodeName]
+	return p != nil && (p.isSuspected(now) || p.hasReplaced(process))
 }
 
 // findFollowerPeer returns the peer that is the group's counted follower in role, or nil if there is

@@ -8,30 +8,47 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// A seal or a restart ends the owner's streams, and leaves its unconfirmed writes, the tail, in one
+// A seal or a crash ends the owner's streams, and leaves its unconfirmed writes, the tail, in one
 // region. The recovery that follows can take any time: its controller may fail, or its fetch may
-// stall. So the stopped owner and its sealed mirror offer the tail to every remote follower, until
-// one has stored it or the next epoch begins. That needs no controller.
+// stall. So one rule applies, which needs no controller:
+//
+//	While a replica's owner is sealed or absent, the replica offers its present tail to every
+//	remote follower, until one of them has stored the tail's end or the next epoch begins.
 //
 // A follower stores a tail as it stores a recovery's fetch. It confirms nothing, and the next
-// epoch cuts what the fork does not include.
-//
-// A restarted owner opens no session until a controller has registered it. So the mirror of a silent
-// owner offers its tail too. That owner may resume, so the follower only buffers it until a seal.
+// epoch cuts what the fork does not include. An absent owner may resume, so the follower only
+// buffers its tail until a seal. journal/loss-window-worst-cases.md adds up the delays.
 
 const (
-	// An ordinary move ends within tailOfferDelay, and so sends no record twice.
-	tailOfferDelay    = 300 * time.Millisecond
+	// The recovery that has sealed an epoch usually ends within sealedOfferDelay, and so sends no record twice.
+	sealedOfferDelay  = 300 * time.Millisecond
 	tailOfferInterval = offerTickCount * tickInterval
-	// An owner that has missed two lease requests counts as silent for its mirrors.
-	tailSilenceTimeout = 500 * time.Millisecond
+	// An owner whose lease request is one tick late counts as absent. A needless offer changes no replica.
+	tailSilenceTimeout = (leaseTickCount + 1) * tickInterval
 )
+
+var remoteRoles = [...]wire.Role{wire.Role_ROLE_STANDBY, wire.Role_ROLE_WITNESS, wire.Role_ROLE_SPARE}
+
+// groupTail is a replica's state as the holder of a tail.
+type groupTail struct {
+	// offer is nil, or an element of Engine.tailOffers.
+	offer *tailOffer
+	// A remote follower has stored the log of storedEpoch through storedEnd.
+	storedEpoch store.Epoch
+	storedEnd   store.Sequence
+	// firstHeldSequence is the last report of the owner of heldEpoch (held_replies.go).
+	heldEpoch         store.Epoch
+	firstHeldSequence store.Sequence
+}
 
 // tailOffer is a tail that no remote follower is known to hold.
 type tailOffer struct {
 	group *group
 	epoch store.Epoch
 	span  store.Range
+	// These two are those of wire.GroupTail.
+	largeSequences    []uint64
+	firstHeldSequence store.Sequence
 	// deadline is when the oldest write exceeds the loss window, or 0 if its age is unknown.
 	deadline      time.Duration
 	nextOfferTime time.Duration
@@ -41,6 +58,7 @@ type tailOffer struct {
 func (o *tailOffer) encodeTail(receipt grantReceipt) *wire.GroupTail {
 	tail := &wire.GroupTail{
 		GroupId: uint64(o.group.id), Epoch: uint64(o.epoch), Start: uint64(o.span.Start), End: uint64(o.span.End),
+		LargeSequences: o.largeSequences, FirstHeldSequence: uint64(o.firstHeldSequence),
 	}
 	if o.deadline != 0 && receipt.grantNanoseconds != 0 {
 		tail.DeadlineNanoseconds = receipt.grantNanoseconds + int64(o.deadline-receipt.time)
@@ -48,22 +66,32 @@ func (o *tailOffer) encodeTail(receipt grantReceipt) *wire.GroupTail {
 	return tail
 }
 
-func (g *group) offerTail(span store.Range, deadline time.Duration) {
-	if e := g.engine; span.Start < span.End {
-		e.tailOffers = append(e.tailOffers, &tailOffer{
-			group: g, epoch: g.getEpoch(), span: span, deadline: deadline, nextOfferTime: e.getTime() + tailOfferDelay,
-		})
+// offerTail replaces the group's offer. If the tail is new or has grown, the offer is due after delay.
+func (g *group) offerTail(offer tailOffer, delay time.Duration) {
+	e, previous := g.engine, g.tail.offer
+	offer.group, offer.epoch, offer.nextOfferTime = g, g.getEpoch(), e.getTime()+delay
+	if offer.isStored() {
+		return
 	}
+	if previous == nil {
+		g.tail.offer = new(offer)
+		e.tailOffers = append(e.tailOffers, g.tail.offer)
+		return
+	}
+	if previous.epoch == offer.epoch && previous.span.End >= offer.span.End {
+		offer.nextOfferTime = previous.nextOfferTime
+	}
+	*previous = offer
 }
 
 // offerOwnerTail offers only acknowledged and inherited records, which are durable.
 func (o *owner) offerOwnerTail() {
 	now := o.engine.getTime()
-	var deadline time.Duration
+	offer := tailOffer{span: store.Range{Start: o.confirmed, End: max(o.acknowledged, o.fork)}}
 	if !o.isLoading {
-		deadline = now - o.getLag(now) + LossWindow
+		offer.deadline = now - o.getLag(now) + LossWindow
 	}
-	o.group.offerTail(store.Range{Start: o.confirmed, End: max(o.acknowledged, o.fork)}, deadline)
+	o.group.offerTail(offer, sealedOfferDelay)
 }
 
 // offerStoredTail offers what an earlier process has left as the owner or the mirror.
@@ -72,59 +100,74 @@ func (g *group) offerStoredTail() {
 	mirror := record.FindCountedFollower(wire.Role_ROLE_MIRROR)
 	for _, member := range [...]*wire.Member{record.GetOwner(), mirror.GetMember()} {
 		if member.GetNode() == e.options.NodeName && member.StoreId == e.identity.StoreId {
-			g.offerTail(cutBeforeFirst(store.Range{Start: g.horizon, End: g.end}, g.listOwnedLargeRecords()), 0)
+			span := store.Range{Start: g.horizon, End: g.end}
+			g.offerTail(tailOffer{span: span, largeSequences: g.listOwnedLargeRecords()}, sealedOfferDelay)
 		}
 	}
 }
 
-func (g *group) offerMirrorTail() {
-	if g.mirror.getEnd() < g.end { // The owner has sent nothing since this node's restart.
+func (g *group) offerMirrorTail(delay time.Duration) {
+	m := g.mirror
+	if m.getEnd() < g.end { // The owner has sent nothing since this node's restart.
 		g.offerStoredTail()
 		return
 	}
-	var deadline time.Duration
-	if len(g.arrivals) > 0 && g.mirror.horizon >= store.Sequence(g.metadata.Record.GetFork()) {
-		deadline = g.arrivals[0].startTime + LossWindow // An inherited write is older than its arrival.
+	offer := tailOffer{span: store.Range{Start: max(m.start, m.horizon), End: m.getEnd()}, largeSequences: g.listLargeTailRecords()}
+	if len(g.arrivals) > 0 && m.horizon >= store.Sequence(g.metadata.Record.GetFork()) {
+		offer.deadline = g.arrivals[0].startTime + LossWindow // An inherited write is older than its arrival.
 	}
-	span := store.Range{Start: max(g.mirror.start, g.mirror.horizon), End: g.mirror.getEnd()}
-	g.offerTail(cutBeforeFirst(span, g.listLargeTailRecords()), deadline)
+	if g.tail.heldEpoch == g.getEpoch() {
+		offer.firstHeldSequence = g.tail.firstHeldSequence
+	}
+	g.offerTail(offer, delay)
 }
 
-// offerTailsOfSilentOwners visits the mirrors of a peer once for each silence.
-func (e *Engine) offerTailsOfSilentOwners(now time.Duration) {
-	for _, p := range e.peerList {
-		isSilent := !p.isRemote() && p.getSilence(now) > tailSilenceTimeout
-		if isSilent && !p.areTailsOffered {
-			for _, g := range e.getRoleIndex().mirrors {
-				if g.mirror != nil && !g.isSealed() && g.metadata.Record.Owner.Node == p.name {
-					g.offerMirrorTail()
-				}
+// offerTailsOfAbsentOwners runs at each tick, so an offer includes the records that arrive late.
+func (e *Engine) offerTailsOfAbsentOwners(now time.Duration) {
+	for _, mirrored := range e.getRoleIndex().mirroredOwners {
+		if !e.isOwnerAbsent(mirrored.process, now) {
+			continue
+		}
+		for _, g := range mirrored.groups {
+			if g.mirror != nil && !g.isSealed() {
+				g.offerMirrorTail(0)
 			}
 		}
-		p.areTailsOffered = isSilent
 	}
+}
+
+// isOwnerAbsent reports whether process, of this node's region, may have stopped sending its log.
+func (e *Engine) isOwnerAbsent(process ownerProcess, now time.Duration) bool {
+	p := e.peers[process.nodeName]
+	return p == nil || p.accepted[LaneLease] == nil || p.getSilence(now) > tailSilenceTimeout || p.hasReplaced(process)
+}
+
+func (o *tailOffer) isStored() bool {
+	tail := &o.group.tail
+	return o.span.Start >= o.span.End || tail.storedEpoch == o.epoch && tail.storedEnd >= o.span.End
 }
 
 // isObsolete reports whether the epoch has ended, or its owner ships the tail again.
 func (o *tailOffer) isObsolete() bool {
-	g := o.group
+	g, e := o.group, o.group.engine
 	if g.getEpoch() != o.epoch || g.owner != nil {
 		return true
 	}
-	return g.mirror != nil && !g.isSealed() && !g.engine.getPeer(g.metadata.Record.Owner.Node).areTailsOffered
+	return g.mirror != nil && !g.isSealed() && !e.isOwnerAbsent(getOwnerProcess(g.metadata.Record), e.getTime())
 }
 
-// cutBeforeFirst ends span before the first of unansweredSequences. No later write has a reply.
-func cutBeforeFirst(span store.Range, unansweredSequences []uint64) store.Range {
-	if len(unansweredSequences) > 0 {
-		span.End = store.Sequence(unansweredSequences[0] - 1)
-	}
-	return span
+func (e *Engine) removeTailOffers(isEnded func(*tailOffer) bool) {
+	e.tailOffers = slices.DeleteFunc(e.tailOffers, func(offer *tailOffer) bool {
+		if isEnded(offer) {
+			offer.group.tail.offer = nil
+		}
+		return offer.group.tail.offer == nil
+	})
 }
 
 // sendTailOffers uses the lease sessions, which are open and have no queue.
 func (e *Engine) sendTailOffers(now time.Duration) {
-	e.tailOffers = slices.DeleteFunc(e.tailOffers, (*tailOffer).isObsolete)
+	e.removeTailOffers((*tailOffer).isObsolete)
 	if len(e.tailOffers) == 0 {
 		return
 	}
@@ -134,7 +177,7 @@ func (e *Engine) sendTailOffers(now time.Duration) {
 		if isDue {
 			offer.nextOfferTime = now + tailOfferInterval
 		}
-		for _, role := range [...]wire.Role{wire.Role_ROLE_STANDBY, wire.Role_ROLE_WITNESS, wire.Role_ROLE_SPARE} {
+		for _, role := range remoteRoles {
 			p := offer.group.findFollowerPeer(role)
 			if p == nil {
 				continue
@@ -153,59 +196,16 @@ func (e *Engine) sendTailOffers(now time.Duration) {
 	}
 }
 
-// acceptTailOffer starts to fetch the tails that the node lacks, and replies with the others.
-func (e *Engine) acceptTailOffer(l *link, offer *wire.TailList) {
-	reply := &wire.TailList{}
-	for _, tail := range offer.Tails {
-		g := e.groups[store.GroupID(tail.GroupId)]
-		if g == nil || g.membership == nil || g.mirror != nil {
+func (e *Engine) applyTailReply(reply *wire.TailList) {
+	for _, stored := range reply.Tails {
+		g, epoch := e.groups[store.GroupID(stored.GroupId)], store.Epoch(stored.Epoch)
+		if g == nil || g.getEpoch() != epoch {
 			continue
 		}
-		if g.isStoppedOwner(l, tail) {
-			g.sealEpoch() // The controller's seal may never arrive.
+		if g.tail.storedEpoch != epoch {
+			g.tail.storedEpoch, g.tail.storedEnd = epoch, 0
 		}
-		switch end := g.getAcceptedTailEnd(l, tail); {
-		case end == 0:
-		case end <= g.end:
-			reply.Tails = append(reply.Tails, tail)
-		default:
-			tail.End = uint64(end)
-			g.transfer.StartTailFetch(l.peer.name, tail)
-		}
+		g.tail.storedEnd = max(g.tail.storedEnd, store.Sequence(stored.End))
 	}
-	if len(reply.Tails) > 0 {
-		message := &wire.PeerMessage{Kind: &wire.PeerMessage_TailReply{TailReply: reply}}
-		e.callWhenDurable(func() { l.sendMessage(message, nil) })
-	}
-}
-
-// isStoppedOwner reports whether tail, from l, proves that nobody serves the replica's epoch.
-func (g *group) isStoppedOwner(l *link, tail *wire.GroupTail) bool {
-	record := g.metadata.Record
-	return record.Epoch == tail.Epoch && record.Owner.Node == l.peer.name && !l.isSourceUnregistered
-}
-
-// getAcceptedTailEnd returns the last record of tail that the replica takes, or 0. A new owner
-// offers the tail of the previous epoch until it receives its record.
-func (g *group) getAcceptedTailEnd(l *link, tail *wire.GroupTail) store.Sequence {
-	record := g.metadata.Record
-	if record.Epoch == tail.Epoch {
-		return store.Sequence(tail.End)
-	}
-	history := record.History
-	isPreviousEpoch := len(history) > 1 && history[len(history)-2].Epoch == tail.Epoch
-	if isPreviousEpoch && l.isFromOwner(record) && g.inbound.receiver == nil {
-		return store.Sequence(min(tail.End, record.GetFork()))
-	}
-	return 0
-}
-
-func (e *Engine) applyTailReply(reply *wire.TailList) {
-	storedEpochs := map[store.GroupID]store.Epoch{}
-	for _, tail := range reply.Tails {
-		storedEpochs[store.GroupID(tail.GroupId)] = store.Epoch(tail.Epoch)
-	}
-	e.tailOffers = slices.DeleteFunc(e.tailOffers, func(offer *tailOffer) bool {
-		return storedEpochs[offer.group.id] == offer.epoch
-	})
+	e.removeTailOffers((*tailOffer).isStored)
 }

@@ -45,8 +45,9 @@ func (e *Engine) HasUnregisteredTails() bool {
 
 func (o *tailOffer) isOfferedTo(nodeName string) bool {
 	record := o.group.metadata.Record
-	return record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetNode() == nodeName ||
-		record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember().GetNode() == nodeName
+	return slices.ContainsFunc(remoteRoles[:], func(role wire.Role) bool {
+		return record.FindCountedFollower(role).GetMember().GetNode() == nodeName
+	})
 }
 
 // acceptUnregisteredSession reports whether it has accepted session. hello must be valid.

@@ -106,6 +106,7 @@ type PeerMessage struct {
 	//	*PeerMessage_FinalReplyMark
 	//	*PeerMessage_TailOffer
 	//	*PeerMessage_TailReply
+	//	*PeerMessage_HeldReplies
 	Kind isPeerMessage_Kind `protobuf_oneof:"kind"`
 	// The sender's store and its durable position. The receiver reports them to the controller.
 	StoreId       uint64 `protobuf:"fixed64,8,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
@@ -286,6 +287,15 @@ func (x *PeerMessage) GetTailReply() *TailList {
 	return nil
 }
 
+func (x *PeerMessage) GetHeldReplies() *TailList {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_HeldReplies); ok {
+			return x.HeldReplies
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetStoreId() uint64 {
 	if x != nil {
 		return x.StoreId
@@ -367,6 +377,11 @@ type PeerMessage_TailReply struct {
 	TailReply *TailList `protobuf:"bytes,22,opt,name=tail_reply,json=tailReply,proto3,oneof"`
 }
 
+type PeerMessage_HeldReplies struct {
+	// On the lease session, from an owner to its mirror. Each tail has only its group, epoch and first_held_sequence.
+	HeldReplies *TailList `protobuf:"bytes,480,opt,name=held_replies,json=heldReplies,proto3,oneof"`
+}
+
 func (*PeerMessage_Hello) isPeerMessage_Kind() {}
 
 func (*PeerMessage_LeaseRequest) isPeerMessage_Kind() {}
@@ -396,6 +411,8 @@ func (*PeerMessage_FinalReplyMark) isPeerMessage_Kind() {}
 func (*PeerMessage_TailOffer) isPeerMessage_Kind() {}
 
 func (*PeerMessage_TailReply) isPeerMessage_Kind() {}
+
+func (*PeerMessage_HeldReplies) isPeerMessage_Kind() {}
 
 type TailList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -450,8 +467,13 @@ type GroupTail struct {
 	End     uint64                 `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
 	// When the oldest record exceeds the loss window, on the follower's clock, or 0 if unknown.
 	DeadlineNanoseconds int64 `protobuf:"varint,5,opt,name=deadline_nanoseconds,json=deadlineNanoseconds,proto3" json:"deadline_nanoseconds,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Large records, in ascending order. A follower stops before the first one that it lacks, since
+	// neither that record nor a later one has a reply unless another remote follower holds it.
+	LargeSequences []uint64 `protobuf:"varint,480,rep,packed,name=large_sequences,json=largeSequences,proto3" json:"large_sequences,omitempty"`
+	// The owner has held back the replies from this sequence on, or none if it is 0.
+	FirstHeldSequence uint64 `protobuf:"varint,481,opt,name=first_held_sequence,json=firstHeldSequence,proto3" json:"first_held_sequence,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GroupTail) Reset() {
@@ -515,6 +537,20 @@ func (x *GroupTail) GetEnd() uint64 {
 func (x *GroupTail) GetDeadlineNanoseconds() int64 {
 	if x != nil {
 		return x.DeadlineNanoseconds
+	}
+	return 0
+}
+
+func (x *GroupTail) GetLargeSequences() []uint64 {
+	if x != nil {
+		return x.LargeSequences
+	}
+	return nil
+}
+
+func (x *GroupTail) GetFirstHeldSequence() uint64 {
+	if x != nil {
+		return x.FirstHeldSequence
 	}
 	return 0
 }
@@ -1559,7 +1595,7 @@ func (x *ScanCursor) GetBlock() uint64 {
 	return 0
 }
 
-// The data of a large record that a follower has kept from an earlier session.
+// The data of a record that a follower has kept from an earlier session.
 type RecordPrefix struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	GroupId        uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -1730,8 +1766,10 @@ type LogReply struct {
 	Space        *FollowerSpace  `protobuf:"bytes,3,opt,name=space,proto3" json:"space,omitempty"`
 	// The time from the arrival of the batch that ends at received_bytes until this reply.
 	HoldNanoseconds int64 `protobuf:"varint,6,opt,name=hold_nanoseconds,json=holdNanoseconds,proto3" json:"hold_nanoseconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A confirmation is delayed, because the follower is still fetching answered records of the previous epoch.
+	IsFetchingTail bool `protobuf:"varint,480,opt,name=is_fetching_tail,json=isFetchingTail,proto3" json:"is_fetching_tail,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LogReply) Reset() {
@@ -1813,6 +1851,13 @@ func (x *LogReply) GetHoldNanoseconds() int64 {
 	return 0
 }
 
+func (x *LogReply) GetIsFetchingTail() bool {
+	if x != nil {
+		return x.IsFetchingTail
+	}
+	return false
+}
+
 // Reads from a replica that has adopted `epoch`.
 type SourceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1838,9 +1883,11 @@ type SourceRequest struct {
 	ListsExtents bool `protobuf:"varint,270,opt,name=lists_extents,json=listsExtents,proto3" json:"lists_extents,omitempty"`
 	// Present in the scans of a backfill. Chunk 0 starts at the cursor, and each further chunk where
 	// the previous one has ended. A reader sends those only after a reply with chunk_start.
-	ChunkIndex    *uint32 `protobuf:"varint,370,opt,name=chunk_index,json=chunkIndex,proto3,oneof" json:"chunk_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ChunkIndex *uint32 `protobuf:"varint,370,opt,name=chunk_index,json=chunkIndex,proto3,oneof" json:"chunk_index,omitempty"`
+	// A replica of the epoch after `epoch` serves the records too, as far as it has inherited them.
+	AcceptsNextEpoch bool `protobuf:"varint,480,opt,name=accepts_next_epoch,json=acceptsNextEpoch,proto3" json:"accepts_next_epoch,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SourceRequest) Reset() {
@@ -1983,6 +2030,13 @@ func (x *SourceRequest) GetChunkIndex() uint32 {
 		return *x.ChunkIndex
 	}
 	return 0
+}
+
+func (x *SourceRequest) GetAcceptsNextEpoch() bool {
+	if x != nil {
+		return x.AcceptsNextEpoch
+	}
+	return false
 }
 
 type BlockVersion struct {
@@ -2757,7 +2811,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\repochvol.wire\x1a\rcontrol.proto\x1a\rrecords.proto\"\xed\a\n" +
+	"peer.proto\x12\repochvol.wire\x1a\rcontrol.proto\x1a\rrecords.proto\"\xac\b\n" +
 	"\vPeerMessage\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x14.epochvol.wire.HelloH\x00R\x05hello\x12B\n" +
 	"\rlease_request\x18\x02 \x01(\v2\x1b.epochvol.wire.LeaseRequestH\x00R\fleaseRequest\x12<\n" +
@@ -2778,18 +2832,21 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"tail_offer\x18\x15 \x01(\v2\x17.epochvol.wire.TailListH\x00R\ttailOffer\x128\n" +
 	"\n" +
-	"tail_reply\x18\x16 \x01(\v2\x17.epochvol.wire.TailListH\x00R\ttailReply\x12\x19\n" +
+	"tail_reply\x18\x16 \x01(\v2\x17.epochvol.wire.TailListH\x00R\ttailReply\x12=\n" +
+	"\fheld_replies\x18\xe0\x03 \x01(\v2\x17.epochvol.wire.TailListH\x00R\vheldReplies\x12\x19\n" +
 	"\bstore_id\x18\b \x01(\x06R\astoreId\x12%\n" +
 	"\x0estore_position\x18\t \x01(\x04R\rstorePositionB\x06\n" +
 	"\x04kind\":\n" +
 	"\bTailList\x12.\n" +
-	"\x05tails\x18\x01 \x03(\v2\x18.epochvol.wire.GroupTailR\x05tails\"\x97\x01\n" +
+	"\x05tails\x18\x01 \x03(\v2\x18.epochvol.wire.GroupTailR\x05tails\"\xf2\x01\n" +
 	"\tGroupTail\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\x04R\x03end\x121\n" +
-	"\x14deadline_nanoseconds\x18\x05 \x01(\x03R\x13deadlineNanoseconds\"\xc2\x01\n" +
+	"\x14deadline_nanoseconds\x18\x05 \x01(\x03R\x13deadlineNanoseconds\x12(\n" +
+	"\x0flarge_sequences\x18\xe0\x03 \x03(\x04R\x0elargeSequences\x12/\n" +
+	"\x13first_held_sequence\x18\xe1\x03 \x01(\x04R\x11firstHeldSequence\"\xc2\x01\n" +
 	"\x05Hello\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2895,7 +2952,7 @@ const file_peer_proto_rawDesc = "" +
 	"sent_bytes\x18\x02 \x01(\x04R\tsentBytes\x12\x1c\n" +
 	"\tfragments\x18\x03 \x03(\x04R\tfragments\x12\x1c\n" +
 	"\tchecksums\x18\x04 \x03(\aR\tchecksums\x12\x18\n" +
-	"\aorigins\x18\x05 \x03(\x04R\aorigins\"\xd9\x02\n" +
+	"\aorigins\x18\x05 \x03(\x04R\aorigins\"\x84\x03\n" +
 	"\bLogReply\x12$\n" +
 	"\rconfirmations\x18\x01 \x03(\x04R\rconfirmations\x12=\n" +
 	"\tbackfills\x18\x04 \x03(\v2\x1f.epochvol.wire.BackfillProgressR\tbackfills\x12%\n" +
@@ -2904,7 +2961,8 @@ const file_peer_proto_rawDesc = "" +
 	"savedBytes\x12A\n" +
 	"\rheld_prefixes\x18\xaa\x01 \x03(\v2\x1b.epochvol.wire.RecordPrefixR\fheldPrefixes\x122\n" +
 	"\x05space\x18\x03 \x01(\v2\x1c.epochvol.wire.FollowerSpaceR\x05space\x12)\n" +
-	"\x10hold_nanoseconds\x18\x06 \x01(\x03R\x0fholdNanoseconds\"\xf1\x04\n" +
+	"\x10hold_nanoseconds\x18\x06 \x01(\x03R\x0fholdNanoseconds\x12)\n" +
+	"\x10is_fetching_tail\x18\xe0\x03 \x01(\bR\x0eisFetchingTail\"\xa0\x05\n" +
 	"\rSourceRequest\x12%\n" +
 	"\x0erequest_number\x18\x01 \x01(\x04R\rrequestNumber\x12<\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1e.epochvol.wire.SourceOperationR\toperation\x12\x19\n" +
@@ -2925,7 +2983,8 @@ const file_peer_proto_rawDesc = "" +
 	"\rrecord_offset\x18\xaa\x01 \x01(\rH\x00R\frecordOffset\x88\x01\x01\x12$\n" +
 	"\rlists_extents\x18\x8e\x02 \x01(\bR\flistsExtents\x12%\n" +
 	"\vchunk_index\x18\xf2\x02 \x01(\rH\x01R\n" +
-	"chunkIndex\x88\x01\x01B\x10\n" +
+	"chunkIndex\x88\x01\x01\x12-\n" +
+	"\x12accepts_next_epoch\x18\xe0\x03 \x01(\bR\x10acceptsNextEpochB\x10\n" +
 	"\x0e_record_offsetB\x0e\n" +
 	"\f_chunk_indexJ\x04\b\x0e\x10\x0f\"\x9c\x01\n" +
 	"\fBlockVersion\x12\x1b\n" +
@@ -3077,38 +3136,39 @@ var file_peer_proto_depIdxs = []int32{
 	29, // 12: epochvol.wire.PeerMessage.final_reply_mark:type_name -> epochvol.wire.FinalReplyMark
 	2,  // 13: epochvol.wire.PeerMessage.tail_offer:type_name -> epochvol.wire.TailList
 	2,  // 14: epochvol.wire.PeerMessage.tail_reply:type_name -> epochvol.wire.TailList
-	3,  // 15: epochvol.wire.TailList.tails:type_name -> epochvol.wire.GroupTail
-	6,  // 16: epochvol.wire.LeaseRequest.confirmation_bound:type_name -> epochvol.wire.ConfirmationBound
-	31, // 17: epochvol.wire.GroupSeal.catalog:type_name -> epochvol.wire.ExportCatalog
-	7,  // 18: epochvol.wire.LeaseGrant.seals:type_name -> epochvol.wire.GroupSeal
-	11, // 19: epochvol.wire.LeaseGrant.space:type_name -> epochvol.wire.FollowerSpace
-	9,  // 20: epochvol.wire.ForkList.forks:type_name -> epochvol.wire.GroupFork
-	12, // 21: epochvol.wire.FollowerSpace.growth_shares:type_name -> epochvol.wire.GrowthShare
-	32, // 22: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
-	13, // 23: epochvol.wire.StreamCommand.start:type_name -> epochvol.wire.StreamStart
-	32, // 24: epochvol.wire.StreamCommand.record:type_name -> epochvol.wire.GroupRecord
-	17, // 25: epochvol.wire.StreamCommand.skipped_prefix:type_name -> epochvol.wire.RecordPrefix
-	22, // 26: epochvol.wire.StreamCommand.witness_backfill:type_name -> epochvol.wire.WitnessBackfill
-	15, // 27: epochvol.wire.StreamCommand.complete_copies:type_name -> epochvol.wire.CompleteCopies
-	14, // 28: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
-	33, // 29: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
-	17, // 30: epochvol.wire.LogReply.held_prefixes:type_name -> epochvol.wire.RecordPrefix
-	11, // 31: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
-	0,  // 32: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
-	21, // 33: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
-	18, // 34: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
-	34, // 35: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
-	35, // 36: epochvol.wire.SourceReply.protection:type_name -> epochvol.wire.Protection
-	23, // 37: epochvol.wire.SourceReply.extents:type_name -> epochvol.wire.VersionExtent
-	16, // 38: epochvol.wire.SourceReply.chunk_start:type_name -> epochvol.wire.ScanCursor
-	26, // 39: epochvol.wire.RelayReport.groups:type_name -> epochvol.wire.RelayProgress
-	28, // 40: epochvol.wire.RelayStatus.groups:type_name -> epochvol.wire.RelayedGroup
-	36, // 41: epochvol.wire.FinalReplyMark.mark:type_name -> epochvol.wire.ReplyMark
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	2,  // 15: epochvol.wire.PeerMessage.held_replies:type_name -> epochvol.wire.TailList
+	3,  // 16: epochvol.wire.TailList.tails:type_name -> epochvol.wire.GroupTail
+	6,  // 17: epochvol.wire.LeaseRequest.confirmation_bound:type_name -> epochvol.wire.ConfirmationBound
+	31, // 18: epochvol.wire.GroupSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	7,  // 19: epochvol.wire.LeaseGrant.seals:type_name -> epochvol.wire.GroupSeal
+	11, // 20: epochvol.wire.LeaseGrant.space:type_name -> epochvol.wire.FollowerSpace
+	9,  // 21: epochvol.wire.ForkList.forks:type_name -> epochvol.wire.GroupFork
+	12, // 22: epochvol.wire.FollowerSpace.growth_shares:type_name -> epochvol.wire.GrowthShare
+	32, // 23: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
+	13, // 24: epochvol.wire.StreamCommand.start:type_name -> epochvol.wire.StreamStart
+	32, // 25: epochvol.wire.StreamCommand.record:type_name -> epochvol.wire.GroupRecord
+	17, // 26: epochvol.wire.StreamCommand.skipped_prefix:type_name -> epochvol.wire.RecordPrefix
+	22, // 27: epochvol.wire.StreamCommand.witness_backfill:type_name -> epochvol.wire.WitnessBackfill
+	15, // 28: epochvol.wire.StreamCommand.complete_copies:type_name -> epochvol.wire.CompleteCopies
+	14, // 29: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
+	33, // 30: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
+	17, // 31: epochvol.wire.LogReply.held_prefixes:type_name -> epochvol.wire.RecordPrefix
+	11, // 32: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
+	0,  // 33: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
+	21, // 34: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
+	18, // 35: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
+	34, // 36: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
+	35, // 37: epochvol.wire.SourceReply.protection:type_name -> epochvol.wire.Protection
+	23, // 38: epochvol.wire.SourceReply.extents:type_name -> epochvol.wire.VersionExtent
+	16, // 39: epochvol.wire.SourceReply.chunk_start:type_name -> epochvol.wire.ScanCursor
+	26, // 40: epochvol.wire.RelayReport.groups:type_name -> epochvol.wire.RelayProgress
+	28, // 41: epochvol.wire.RelayStatus.groups:type_name -> epochvol.wire.RelayedGroup
+	36, // 42: epochvol.wire.FinalReplyMark.mark:type_name -> epochvol.wire.ReplyMark
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -3134,6 +3194,7 @@ func file_peer_proto_init() {
 		(*PeerMessage_FinalReplyMark)(nil),
 		(*PeerMessage_TailOffer)(nil),
 		(*PeerMessage_TailReply)(nil),
+		(*PeerMessage_HeldReplies)(nil),
 	}
 	file_peer_proto_msgTypes[12].OneofWrappers = []any{}
 	file_peer_proto_msgTypes[13].OneofWrappers = []any{}

@@ -539,7 +539,7 @@
   test: TestSealedMirrorSuppliesTheTailOfAPausedOwner
   edits:
     - file: internal/replication/seal.go
-      old: "g.offerMirrorTail()"
+      old: "g.offerMirrorTail(sealedOfferDelay)"
       new: ""
 - name: restarted-owner-keeps-tail
   rule: A restarted owner offers its unconfirmed writes before its recovery
@@ -553,22 +553,22 @@
   test: TestUnsealedFollowerRefusesTheTailOfAMirror
   edits:
     - file: internal/replication/transfer/tail_fetch.go
-      old: "return g.bufferTailRecords(result.DecodedRecords)"
-      new: "return g.storeTailRecords(result.DecodedRecords)"
+      old: "storeRecords = r.bufferTailRecords"
+      new: "storeRecords = r.storeTailRecords"
 - name: silent-owners-mirror-keeps-tail
   rule: The mirror of a silent owner offers its unconfirmed writes without a controller
   test: TestMirrorSuppliesTheTailOfAnOwnerThatRestartsWithoutAController
   edits:
     - file: internal/replication/engine.go
-      old: "e.offerTailsOfSilentOwners(now)"
+      old: "e.offerTailsOfAbsentOwners(now)"
       new: ""
 - name: tail-of-previous-epoch-refused
   rule: A follower takes the tail from a new owner that lacks its record
   test: TestSealsKeepNoWriteFromAReachableRegion
   edits:
-    - file: internal/replication/tail_offer.go
-      old: "if isPreviousEpoch &&"
-      new: "if false && isPreviousEpoch &&"
+    - file: internal/replication/tail_acceptance.go
+      old: "if record.Epoch != tail.Epoch && ("
+      new: "if record.Epoch != tail.Epoch && (true || "
 - name: unregistered-owner-not-contacted
   rule: The followers of a silent owner connect to it, so that it can offer its tail without a controller
   test: TestOwnerWithoutMirrorSuppliesItsTailWithoutAController
@@ -580,7 +580,7 @@
   rule: The offer of an unregistered store, which may be a copy, seals nothing
   test: TestUnsealedFollowerOnlyBuffersTheTailOfAnUnregisteredOwner
   edits:
-    - file: internal/replication/tail_offer.go
+    - file: internal/replication/tail_acceptance.go
       old: " && !l.isSourceUnregistered"
       new: ""
 - name: restarted-mirror-offers-nothing
@@ -588,7 +588,7 @@
   test: TestRestartedMirrorSuppliesTheTailOfAnAbsentOwner
   edits:
     - file: internal/replication/tail_offer.go
-      old: "if g.mirror.getEnd() < g.end {"
+      old: "if m.getEnd() < g.end {"
       new: "if false {"
 - name: unregistered-mirror-not-contacted
   rule: The followers of a silent owner connect to its mirror too
@@ -602,8 +602,71 @@
   test: TestTailThatArrivesLateCountsAsABreach
   edits:
     - file: internal/replication/transfer/tail_fetch.go
-      old: "if m.getTime() < deadline {"
-      new: "if m.getTime() != deadline {"
+      old: "if r.manager.getTime() < time.Duration("
+      new: "if r.manager.getTime() != time.Duration("
+- name: tail-stored-before-seal
+  rule: A follower saves its seal before a buffered tail
+  test: TestFollowerStoresNoBufferedTailBeforeItsSeal
+  edits:
+    - file: internal/replication/seal.go
+      old: "bufferedRecords := g.transfer.TakeTailBuffer()"
+      new: "bufferedRecords := g.transfer.TakeTailBuffer()\n\tg.transfer.StoreSealedTail(bufferedRecords)"
+- name: old-reply-ends-offer
+  rule: Only a reply that covers a tail's end ends its offer
+  test: TestReplyToAnOldTailOfferKeepsTheNewOne
+  edits:
+    - file: internal/replication/tail_offer.go
+      old: " && tail.storedEnd >= o.span.End"
+      new: ""
+- name: held-large-record-cuts-tail
+  rule: A follower fetches the records after a large one that it holds
+  test: TestMirrorOffersTheWritesAfterAConfirmedLargeWrite
+  edits:
+    - file: internal/replication/tail_acceptance.go
+      old: "large > uint64(g.end)"
+      new: "large > 0"
+- name: replaced-owner-counts-as-present
+  rule: The heartbeats of a later process or another store do not count for the owner
+  test: TestEmptiedOwnerDoesNotEndTheTailOffer
+  edits:
+    - file: internal/replication/suspicion.go
+      old: "return process.incarnation != 0 && p.incarnation > process.incarnation || p.record != nil &&"
+      new: "return false &&"
+- name: tail-fetch-restarts-record
+  rule: A tail's fetch continues a partly sent record
+  test: TestPartlySentWriteContinuesAfterTheOwnersCrash
+  edits:
+    - file: internal/replication/transfer/tail_fetch.go
+      old: "if len(prefix) > 0 {"
+      new: "if false {"
+- name: held-records-fetched-first
+  rule: The records without a reply wait for the answered ones of all groups
+  test: TestLossWindowHoldsThroughEachInterruptionOfTheOwner
+  edits:
+    - file: internal/replication/owner.go
+      old: "o.reportHeldReplies(now)"
+      new: ""
+- name: new-owner-resends-tail
+  rule: A new owner's stream waits for a follower's fetch of the tail
+  test: TestLossWindowHoldsThroughEachInterruptionOfTheOwner
+  edits:
+    - file: internal/replication/receiver.go
+      old: "if g.transfer.IsFetchingInheritedLog() {"
+      new: "if false {"
+- name: move-without-drain
+  rule: A planned move waits until the owner has drained its log
+  test: TestLossWindowHoldsThroughEachInterruptionOfTheOwner
+  edits:
+    - file: internal/coordinator/move_drain.go
+      old: "results[index].IsDraining &&"
+      new: "false &&"
+- name: report-ignores-mirror-contact
+  rule: A report counts the loss window from the last contact with any holder of the tail
+  test: TestReportCountsTheLossWindowFromTheLossOfTheMirror
+  edits:
+    - file: internal/coordinator/report_loss_window.go
+      old: "if contactTime == 0 {"
+      new: "if true {"
 - name: mirror-seal-not-delivered
   rule: A mirror's seal reaches the owner
   test: TestMirrorSealedAloneEndsTheEpoch
@@ -1446,7 +1509,7 @@
   test: TestFollowerBoundsTheLargeRecordsOfAllOwners
   edits:
     - file: internal/replication/receiver.go
-      old: "!g.reserveAssemblyMemory(piece.Sequence)"
+      old: "!g.reserveAssemblyMemory(piece)"
       new: "false"
 - name: queued-reply-without-lease
   rule: An acknowledgement enters the socket only under a lease

@@ -43,12 +43,12 @@ func (s *simulation) addCloneEntry(e *epochModel) {
 		s.reportFailure("%s clones %v, and its source has the snapshot %v", e, clone, snapshot)
 		return
 	}
-	entry := &logEntry{epoch: 1, volumes: map[uint32]*volumeState{}, clonedWrites: map[uint32]*sectorWrites{}}
+	entry := &logEntry{epoch: 1, volumes: map[uint32]volumeState{}, clonedWrites: map[uint32]*sectorWrites{}}
 	for _, volume := range e.record.Volumes {
 		if volume.SizeBytes < snapshot.SizeBytesByVolume[volume.Id] || snapshot.SizeBytesByVolume[volume.Id] == 0 {
 			s.reportFailure("volume %s has %d bytes, and clones %v", volume.Name, volume.SizeBytes, snapshot)
 		}
-		state, writes := &volumeState{}, &sectorWrites{}
+		state, writes := make(volumeState, len(sectorWrites{})), &sectorWrites{}
 		for sector, writer := range from.getVolumeState(volume.Id, snapshot.Sequence) {
 			if from.isDataWrite(writer) {
 				state[sector], writes[sector] = 1, from.getWriteID(writer, volume.Id, uint64(sector))

@@ -17,6 +17,7 @@ type faultState struct {
 	endFaults []func()
 	// impairedUntil[home][region] is the end of the last fault of region, or of its link with home.
 	impairedUntil [regionCount][regionCount]time.Duration
+	lossWindowFaults
 	// commandCount is the number of administration commands in progress.
 	commandCount int
 	// slowNodeNames lists each node that has ever been declared slow.
@@ -98,11 +99,17 @@ var faultKinds = []faultKind{
 	}},
 	{"slow link", func(s *simulation, n *node, duration time.Duration) {
 		other := s.chooseOtherRegion(n.region)
-		s.markLinkImpaired(n.region, other, duration+lossWindow)
+		for _, from := range s.listHosts() {
+			for _, to := range s.listHosts() {
+				if from.region == n.region && to.region == other {
+					s.markPathImpaired(from, to, duration+lossWindow)
+				}
+			}
+		}
 		s.incrementFor(&s.network.slowCounts[n.region][other], duration)
 	}},
 	{"session reset", func(s *simulation, n *node, _ time.Duration) {
-		s.markRegionImpaired(n.region, 0)
+		s.markNodeImpaired(n, 0)
 		s.changeInstance(n, func(i *instance) {
 			for _, e := range i.endpoints {
 				if s.hasChance(60) {
@@ -112,11 +119,11 @@ var faultKinds = []faultKind{
 		})
 	}},
 	{"pause", func(s *simulation, n *node, duration time.Duration) {
-		s.markRegionImpaired(n.region, duration)
+		s.markNodeStopped(n, duration)
 		s.changeInstance(n, func(i *instance) { s.pauseProcess(i.process, duration) })
 	}},
 	{"disk stall", func(s *simulation, n *node, duration time.Duration) {
-		s.markRegionImpaired(n.region, duration)
+		s.markNodeImpaired(n, duration)
 		s.changeInstance(n, func(i *instance) { s.incrementFor(&i.diskStallCount, duration) })
 	}},
 	{"slow node", (*simulation).slowDownNode},
@@ -234,24 +241,13 @@ func (*simulation) changeInstance(n *node, change func(*instance)) {
 	}
 }
 
-func (s *simulation) markRegionImpaired(region int, duration time.Duration) {
-	for home := range regionCount {
-		s.faults.impairedUntil[home][region] = max(s.faults.impairedUntil[home][region], s.now+duration)
-	}
-}
-
-func (s *simulation) markLinkImpaired(a, b int, duration time.Duration) {
-	until := &s.faults.impairedUntil
-	until[a][b], until[b][a] = max(until[a][b], s.now+duration), max(until[b][a], s.now+duration)
-}
-
 // beginOutage starts the node's process again after duration.
 func (s *simulation) beginOutage(n *node, duration time.Duration) {
 	n.outageCount++
 	// A node serves only once a coordinator has registered it, which other faults can delay.
 	var markUntilReady func()
 	markUntilReady = func() {
-		if s.markRegionImpaired(n.region, time.Second); n.instance == nil || !n.instance.engine.IsReady() {
+		if s.markNodeStopped(n, time.Second); n.instance == nil || !n.instance.engine.IsReady() {
 			s.scheduleEvent(time.Second, markUntilReady)
 		}
 	}
@@ -264,7 +260,7 @@ func (s *simulation) beginOutage(n *node, duration time.Duration) {
 
 func (s *simulation) shutDownNode(n *node, duration time.Duration) {
 	s.changeInstance(n, func(i *instance) {
-		s.markRegionImpaired(n.region, lossWindow)
+		s.markNodeStopped(n, lossWindow)
 		i.PostCallback(func() {
 			i.engine.ShutDownEngine(func() {
 				if err := i.store.Close(); i.filterReadError(err) != nil && !i.hasDiskError {
@@ -308,7 +304,7 @@ func (s *simulation) blockTraffic(duration time.Duration, isBlocked func(from, t
 	for _, from := range s.listHosts() {
 		for _, to := range s.listHosts() {
 			if from != to && isBlocked(from, to) {
-				s.markLinkImpaired(from.region, to.region, duration)
+				s.markPathImpaired(from, to, duration)
 				counts = append(counts, &s.network.blockCounts[from.index][to.index])
 				*counts[len(counts)-1]++
 			}

@@ -208,7 +208,7 @@ func (i *instance) injectDiskFault(operation vfs.Operation) error {
 	if i.errorCountdown--; i.errorCountdown == 0 {
 		i.hasDiskError = true
 		i.simulation.writeTrace("%s: %s of %s fails", n.name, operation.Kind, operation.Path)
-		i.simulation.markRegionImpaired(n.region, time.Second)
+		i.simulation.markNodeImpaired(n, time.Second)
 		if operation.Kind == vfs.OperationOpen {
 			return syscall.EMFILE // EIO would mean that the file is unreadable, which is the loss of the disk.
 		}

@@ -216,7 +216,7 @@ func TestMirrorSealDoesNotReplaceOwnerSeal(t *testing.T) {
 			return from.lane == replication.LaneLease && from.remote.node == c.owner && from.node != c.witness
 		})
 		c.network.isCallLost = func(to *node, request *wire.NodeRequest) bool {
-			return request.GetSeal() != nil && (to == c.owner || to == c.witness)
+			return isSealCall(request) && (to == c.owner || to == c.witness)
 		}
 		if err := c.handOver(false); err == nil || len(c.group.epochs[0].sealedStores) == 0 {
 			c.reportFailure("the handover returned %v, expected a refusal after the seals", err)

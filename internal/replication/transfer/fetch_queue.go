@@ -70,7 +70,7 @@ func (q *FetchQueue) addJob(job *fetchJob) {
 		q.source.manager.options.Scheduler.PostCallback(q.startJobs)
 	}
 	index, _ := slices.BinarySearchFunc(q.waiting, job, func(a, b *fetchJob) int {
-		return cmp.Compare(a.rank, b.rank)
+		return cmp.Or(cmp.Compare(a.rank, b.rank), -1) // It follows the jobs of the same rank.
 	})
 	q.waiting = slices.Insert(q.waiting, index, job)
 }

@@ -48,11 +48,14 @@ func (c *Source) readReply(task *eventloop.Task, request *wire.SourceRequest) *R
 
 func (m *Manager) readSource(task *eventloop.Task, reader *Source, request *wire.SourceRequest, result *Result) error {
 	g := m.node.FindGroup(store.GroupID(request.GroupId))
-	if g == nil || g.getRecord() == nil || g.getEpoch() != store.Epoch(request.Epoch) {
+	span := store.Range{Start: store.Sequence(request.After), End: store.Sequence(request.Through)}
+	if g != nil && request.AcceptsNextEpoch {
+		span.End = g.LimitToInheritedLog(store.Epoch(request.Epoch), span.End)
+	}
+	if g == nil || g.getRecord() == nil || g.getEpoch() != store.Epoch(request.Epoch) && !request.AcceptsNextEpoch {
 		return fmt.Errorf("no replica of group %x in epoch %d", request.GroupId, request.Epoch)
 	}
 	changeCount := g.getChangeCount()
-	span := store.Range{Start: store.Sequence(request.After), End: store.Sequence(request.Through)}
 	cursor := store.Cursor{Volume: store.VolumeID(request.CursorVolume), Block: request.CursorBlock}
 	maxBytes := int(min(max(request.MaxBytes, store.BlockSizeBytes), MaxSourceBytes))
 	var err error

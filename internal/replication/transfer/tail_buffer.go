@@ -11,7 +11,7 @@ import (
 const (
 	// maxTailBufferBytes bounds the tail buffers of a node. A further tail waits for its seal.
 	maxTailBufferBytes = 256 << 20
-	// A buffer is dropped tailBufferLifetime after its last offer, unless the owner is still silent.
+	// A buffer is dropped tailBufferLifetime after its last offer, unless the owner is still suspected.
 	tailBufferLifetime = 5 * time.Second
 )
 
@@ -27,8 +27,8 @@ type tailBuffer struct {
 	offerTime   time.Duration
 }
 
-// getTailEnd returns the last sequence of the replica and its buffer.
-func (g *Group) getTailEnd() store.Sequence {
+// GetTailEnd returns the last sequence of the replica and its buffer.
+func (g *Group) GetTailEnd() store.Sequence {
 	end, b := g.replica.GetState().End, &g.tail.buffer
 	if len(b.records) == 0 || b.changeCount != g.getChangeCount() {
 		return end
@@ -36,11 +36,11 @@ func (g *Group) getTailEnd() store.Sequence {
 	return max(end, b.records[len(b.records)-1].Sequence)
 }
 
-// bufferTailRecords has the precondition of storeTailRecords, with getTailEnd as the end.
+// bufferTailRecords has the precondition of storeTailRecords, with GetTailEnd as the end.
 func (g *Group) bufferTailRecords(records []*store.Record) error {
 	m, b := g.manager, &g.tail.buffer
 	for _, record := range records {
-		if record.Sequence <= g.getTailEnd() {
+		if record.Sequence <= g.GetTailEnd() {
 			continue
 		}
 		if m.tailBufferBytes+len(record.Data) > maxTailBufferBytes {
@@ -64,14 +64,20 @@ func (g *Group) dropTailBuffer() {
 	b.records, b.dataBytes = nil, 0
 }
 
-// StoreTailBuffer is a part of sealing the epoch. It must precede the increment of the change count.
-func (g *Group) StoreTailBuffer() {
+// TakeTailBuffer is a part of sealing the epoch. It must precede the increment of the change count.
+func (g *Group) TakeTailBuffer() (records []*store.Record) {
 	if b := &g.tail.buffer; b.changeCount == g.getChangeCount() {
-		if err := g.storeTailRecords(b.records); err != nil {
-			g.manager.options.Logger.Warn("store the tail of a silent owner", "group", g.id, "error", err)
-		}
+		records = b.records
 	}
 	g.dropTailBuffer()
+	return records
+}
+
+// StoreSealedTail stores the result of TakeTailBuffer. It must follow the mutation that saves the seal.
+func (g *Group) StoreSealedTail(records []*store.Record) {
+	if err := g.storeTailRecords(records); err != nil {
+		g.manager.options.Logger.Warn("store the tail of a silent owner", "group", g.id, "error", err)
+	}
 }
 
 // ExpireTailBuffers drops the invalid buffers, and those whose owner has resumed.

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -9,46 +10,286 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// tailFetch is the state of a remote follower that fetches the unconfirmed log of a stopped owner.
-// It runs beside a recovery's fetch, which reaches those records last.
+// A remote follower fetches the unconfirmed log of a stopped owner beside a recovery's fetch, which
+// reaches those records last. The loss window leaves time to carry each byte once, so:
+//
+//   - The fetch waits while the owner's stream still delivers, and continues its partly sent record.
+//   - The records whose replies the owner held back wait for heldRecordDelay.
+//   - Neither a seal nor the next epoch ends the fetch. The new owner's stream continues after it.
+
+const (
+	// A fetch keeps between minTailReadCount and maxTailReadCount reads in flight, so that its link is never idle.
+	minTailReadCount, maxTailReadCount = 2, 3
+	// initialRecordBytes is the assumed size of a record until the first reply.
+	initialRecordBytes = 32 << 10
+	// A fetch waits for the owner's stream while the tail's last offer is younger than offerLifetime.
+	offerLifetime   = time.Second
+	logPollInterval = 20 * time.Millisecond
+	// The replies of a reachable source can queue behind the windows of other followers for maxTailStallTime.
+	maxTailStallTime = 3 * fetchWindowTime
+	// heldRecordDelay leaves the link to the answered records of all groups and followers, even at a
+	// sixteenth of its rate. On a healthy link, a record whose reply was not reported still arrives in time.
+	heldRecordDelay = 4 * time.Second
+)
+
+var (
+	errOwnerResumed  = errors.New("the owner's stream has resumed")
+	errSourceStalled = errors.New("the source has stalled, and the next epoch has begun")
+)
+
+// TailReceiver is the replica that fetches a tail.
+type TailReceiver interface {
+	// GetValidEnd returns the last record of tail that the replica may hold now, or 0.
+	GetValidEnd(tail *wire.GroupTail) store.Sequence
+	// IsLogArriving reports whether the session of the owner's stream is delivering batches.
+	IsLogArriving() bool
+	// CopyRecordPrefix returns the whole blocks that a stream of epoch has delivered of a small record.
+	CopyRecordPrefix(epoch store.Epoch, sequence store.Sequence) []byte
+}
+
+// tailFetch is the state of a remote follower that fetches a tail.
 type tailFetch struct {
 	// jobs has at most one pending job for each source.
 	jobs   []*fetchJob
 	buffer tailBuffer
+	held   heldRecords
 	// The records through timelyEnd have arrived within the loss window, in timelyEpoch.
 	timelyEpoch store.Epoch
 	timelyEnd   store.Sequence
 }
 
+// heldRecords are those from firstSequence of epoch on, which had no reply according to the mirror on node.
+type heldRecords struct {
+	node          string
+	epoch         store.Epoch
+	firstSequence uint64
+	// They are not fetched from any source before fetchTime.
+	fetchTime time.Duration
+}
+
+// tailReader fetches the records of offer from node.
+type tailReader struct {
+	*Group
+	receiver TailReceiver
+	node     string
+	source   *Source
+	offer    *wire.GroupTail
+	// recordBytes is the mean size of the last reply's records.
+	recordBytes int
+	// isAbandoned means that the fetch has ended, and each remaining read stores its own records.
+	isAbandoned bool
+}
+
+// tailRead is one request of a tailReader.
+type tailRead struct {
+	span    store.Range
+	isDone  bool
+	records []*store.Record
+	err     error
+}
+
 // StartTailFetch fetches the records of tail from node, unless another source is delivering them.
-func (g *Group) StartTailFetch(node string, tail *wire.GroupTail) {
+func (g *Group) StartTailFetch(node string, tail *wire.GroupTail, receiver TailReceiver) {
 	m := g.manager
 	now, source := m.getTime(), m.node.GetSource(node)
 	g.tail.buffer.offerTime = now
+	tail.End = g.limitToAnsweredRecords(node, tail, now)
 	isSupplying := func(job *fetchJob) bool {
-		return job.isPending() && (job.source == source || !job.source.isStalled(now))
+		return job.isPending() && (job.source == source || !job.source.needsReplacement(now))
 	}
 	lacksOnlyTail := g.getCompleteEnd() >= store.Sequence(tail.Start)
 	g.tail.jobs = slices.DeleteFunc(g.tail.jobs, func(job *fetchJob) bool { return job.isDone })
 	if slices.ContainsFunc(g.tail.jobs, isSupplying) || lacksOnlyTail && isSupplying(g.fetch.recoveryJob) {
 		return
 	}
-	changeCount, deadline := g.getChangeCount(), time.Duration(tail.DeadlineNanoseconds)
+	r := &tailReader{Group: g, receiver: receiver, node: node, source: source, offer: tail, recordBytes: initialRecordBytes}
+	if r.getStart() >= store.Sequence(tail.End) {
+		return
+	}
 	// The rank of 0 precedes every recovery's fetch.
-	job := &fetchJob{runFetch: func(task *eventloop.Task, queue *FetchQueue) error {
-		for g.getChangeCount() == changeCount && uint64(g.getTailEnd()) < tail.End {
-			if err := g.appendTailRecords(task, node, tail, queue); err != nil {
-				m.options.Logger.Debug("the fetch of a tail ended early", "group", g.id, "error", err)
-				return err
-			}
-			if m.getTime() < deadline {
-				g.tail.timelyEpoch, g.tail.timelyEnd = g.getEpoch(), g.getTailEnd()
-			}
+	job := &fetchJob{epoch: store.Epoch(tail.Epoch)}
+	job.runFetch = func(task *eventloop.Task, queue *FetchQueue) error {
+		err := r.fetchTail(task, queue)
+		if err != nil {
+			m.options.Logger.Debug("the fetch of a tail ended early", "group", g.id, "error", err)
 		}
-		return nil
-	}}
+		if job.isDone = true; r.hasEpochEnded() {
+			g.replica.ScheduleConfirmation()
+		}
+		return err
+	}
 	g.tail.jobs = append(g.tail.jobs, job)
 	source.recoveryFetches.addJob(job)
+}
+
+// needsReplacement reports whether another sender should deliver the source's tails. Both would then share the link.
+func (c *Source) needsReplacement(now time.Duration) bool {
+	return c.isStalled(now) && c.peer.IsUnreachable(now) || c.getStallTime(now) > maxTailStallTime
+}
+
+// limitToAnsweredRecords returns the end of what may be fetched of tail now. A restarted owner does not
+// know which records it has answered, so the mirror's report applies to its offer too.
+func (g *Group) limitToAnsweredRecords(node string, tail *wire.GroupTail, now time.Duration) uint64 {
+	held, epoch := &g.tail.held, store.Epoch(tail.Epoch)
+	isChanged := held.epoch != epoch || held.firstSequence != tail.FirstHeldSequence
+	if isChanged && (tail.FirstHeldSequence != 0 || held.node == node) {
+		*held = heldRecords{node: node, epoch: epoch, firstSequence: tail.FirstHeldSequence, fetchTime: now + heldRecordDelay}
+	}
+	if held.epoch != epoch || held.firstSequence <= tail.Start || now >= held.fetchTime {
+		return tail.End
+	}
+	return min(tail.End, held.firstSequence-1)
+}
+
+// IsFetchingInheritedLog reports whether a tail of the previous epoch is still to arrive. The end of
+// that fetch calls ScheduleConfirmation.
+func (g *Group) IsFetchingInheritedLog() bool {
+	return slices.ContainsFunc(g.tail.jobs, func(job *fetchJob) bool {
+		return job.isPending() && job.epoch != g.getEpoch() && uint64(g.replica.GetState().End) < g.getRecord().GetFork()
+	})
+}
+
+// LimitToInheritedLog returns the last sequence through end whose record in epoch belongs to the
+// replica's epoch. That is 0 unless epoch is the replica's or the previous one.
+func (g *Group) LimitToInheritedLog(epoch store.Epoch, end store.Sequence) store.Sequence {
+	record := g.getRecord()
+	switch history := record.GetHistory(); {
+	case epoch == g.getEpoch():
+		return end
+	case len(history) > 1 && store.Epoch(history[len(history)-2].Epoch) == epoch:
+		return min(end, store.Sequence(record.GetFork()))
+	}
+	return 0
+}
+
+func (r *tailReader) hasEpochEnded() bool { return r.getEpoch() != store.Epoch(r.offer.Epoch) }
+
+// getStart returns the sequence after which the replica can take records.
+func (r *tailReader) getStart() store.Sequence {
+	return max(r.GetTailEnd(), store.Sequence(r.offer.Start))
+}
+
+// fetchTail stores the replies in the order of their records.
+func (r *tailReader) fetchTail(task *eventloop.Task, queue *FetchQueue) error {
+	m := r.manager
+	var reads []*tailRead
+	for hasFailed := false; ; {
+		start, end := r.getStart(), r.receiver.GetValidEnd(r.offer)
+		switch isLogArriving := !r.hasEpochEnded() && r.receiver.IsLogArriving(); {
+		case len(reads) == 0 && start >= end:
+			return nil
+		case len(reads) == 0 && isLogArriving && m.getTime()-r.tail.buffer.offerTime > offerLifetime:
+			return errOwnerResumed
+		case len(reads) == 0 && isLogArriving:
+			task.SleepFor(logPollInterval)
+			continue
+		case len(reads) > 0 && reads[0].span.Start > start && start < end: // The last reply was incomplete.
+			reads = slices.Insert(reads, 0, r.startRead(store.Range{Start: start, End: min(reads[0].span.Start, end)}))
+		case !isLogArriving:
+			reads = r.addReads(reads, store.Range{Start: start, End: end}, queue.GetRequestBytes())
+		}
+		read := reads[0]
+		// The new owner's stream waits for this fetch, and replaces a stalled one.
+		canProceed := func() bool { return read.isDone || r.hasEpochEnded() && r.source.needsReplacement(m.getTime()) }
+		for !canProceed() {
+			task.WaitUntil(m.options.StateChanged, SourceTimeout, canProceed)
+		}
+		if r.isAbandoned = !read.isDone; r.isAbandoned {
+			return errSourceStalled
+		}
+		reads = reads[1:]
+		// The source's seal or change of epoch fails the read that it interrupts.
+		if read.err != nil && (hasFailed || findUnreadableNode(read.err) != "") {
+			return read.err
+		}
+		if hasFailed = read.err != nil; hasFailed {
+			continue
+		}
+		if err := r.appendRecords(task, read.records); err != nil {
+			return err
+		}
+	}
+}
+
+// addReads continues reads within span, until they have about requestBytes in flight.
+func (r *tailReader) addReads(reads []*tailRead, span store.Range, requestBytes int) []*tailRead {
+	recordCount := max(requestBytes/maxTailReadCount/r.recordBytes, 1)
+	readCount := min(max(requestBytes/r.recordBytes, minTailReadCount), maxTailReadCount)
+	for len(reads) < readCount {
+		if len(reads) > 0 {
+			span.Start = max(span.Start, reads[len(reads)-1].span.End)
+		}
+		if span.Start >= span.End {
+			break
+		}
+		reads = append(reads, r.startRead(store.Range{Start: span.Start, End: min(span.Start+store.Sequence(recordCount), span.End)}))
+	}
+	return reads
+}
+
+func (r *tailReader) startRead(span store.Range) *tailRead {
+	options, read := &r.manager.options, &tailRead{span: span}
+	options.Scheduler.SpawnTask(func(task *eventloop.Task) {
+		read.records, read.err = r.readRecords(task, span)
+		read.isDone = true
+		options.StateChanged.NotifyWaiters()
+		if r.isAbandoned && read.err == nil && r.appendRecords(task, read.records) == nil {
+			r.replica.ScheduleConfirmation()
+		}
+	})
+	return read
+}
+
+// readRecords returns the first records of span. Within an epoch a sequence has only one record, so
+// a change of the replica does not invalidate them.
+func (r *tailReader) readRecords(task *eventloop.Task, span store.Range) ([]*store.Record, error) {
+	request := &wire.SourceRequest{
+		Operation: wire.SourceOperation_SOURCE_OPERATION_RECORDS, Epoch: r.offer.Epoch, AcceptsNextEpoch: true,
+		After: uint64(span.Start), Through: uint64(span.End), MaxBytes: MaxSourceBytes,
+	}
+	awaitReply := r.awaitWholeReply
+	prefix := r.receiver.CopyRecordPrefix(store.Epoch(r.offer.Epoch), span.Start+1)
+	if len(prefix) > 0 { // The rest of a small record is one piece.
+		awaitReply, request.RecordOffset = r.awaitReply, new(uint32(len(prefix)))
+	}
+	result, err := awaitReply(task, r.node, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkRecordsFollow(span.Start, result.DecodedRecords); err != nil {
+		return nil, err
+	}
+	if len(result.RecordPiece) > 0 {
+		err = (&partialRecord{pieces: [][]byte{prefix, result.RecordPiece}}).joinPieces(result)
+	}
+	return result.DecodedRecords, err
+}
+
+// appendRecords stores or buffers as many of records as the replica's present state permits.
+func (r *tailReader) appendRecords(task *eventloop.Task, records []*store.Record) error {
+	dataBytes := 0
+	for _, record := range records {
+		dataBytes += len(record.Data) + versionOverheadBytes
+	}
+	r.recordBytes = dataBytes / len(records)
+	r.manager.node.AwaitLogSpace(task)
+	validEnd := r.receiver.GetValidEnd(r.offer)
+	records = slices.DeleteFunc(records, func(record *store.Record) bool { return record.Sequence > validEnd })
+	switch {
+	case len(records) == 0:
+		return nil
+	case records[0].Sequence > r.getStart()+1:
+		return ErrReplicaChanged // The replica or its buffer was discarded, and the gap is not confirmed.
+	}
+	storeRecords := r.storeTailRecords
+	if !r.hasEpochEnded() && !r.replica.GetState().IsSealed {
+		storeRecords = r.bufferTailRecords
+	}
+	err := storeRecords(records)
+	if r.manager.getTime() < time.Duration(r.offer.DeadlineNanoseconds) {
+		r.tail.timelyEpoch, r.tail.timelyEnd = store.Epoch(r.offer.Epoch), r.GetTailEnd()
+	}
+	return err
 }
 
 // GetTimelyTailEnd returns the value of SealResult.TimelyTailEnd.
@@ -57,32 +298,6 @@ func (g *Group) GetTimelyTailEnd() store.Sequence {
 		return 0
 	}
 	return min(g.tail.timelyEnd, g.replica.GetState().End)
-}
-
-// appendTailRecords stores one reply. The replica changes only once that has arrived.
-func (g *Group) appendTailRecords(task *eventloop.Task, node string, tail *wire.GroupTail, queue *FetchQueue) error {
-	changeCount := g.getChangeCount()
-	start := max(g.getTailEnd(), store.Sequence(tail.Start))
-	result, err := g.CallSource(task, node, &wire.SourceRequest{
-		Operation: wire.SourceOperation_SOURCE_OPERATION_RECORDS, Epoch: tail.Epoch,
-		After: uint64(start), Through: tail.End, MaxBytes: uint32(queue.GetRequestBytes()),
-	})
-	if err != nil {
-		return err
-	}
-	if err := checkRecordsFollow(start, result.DecodedRecords); err != nil {
-		return err
-	}
-	if g.manager.node.AwaitLogSpace(task); g.getChangeCount() != changeCount {
-		return ErrReplicaChanged
-	}
-	if start > max(g.getTailEnd(), store.Sequence(tail.Start)) {
-		return ErrReplicaChanged // The buffer was dropped, and start is not confirmed.
-	}
-	if !g.replica.GetState().IsSealed && store.Epoch(tail.Epoch) == g.getEpoch() {
-		return g.bufferTailRecords(result.DecodedRecords)
-	}
-	return g.storeTailRecords(result.DecodedRecords)
 }
 
 // storeTailRecords requires consecutive records that follow the replica's end or a confirmed sequence.

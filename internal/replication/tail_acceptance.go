@@ -1,0 +1,97 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// This file is the remote follower's part of tail_offer.go.
+
+// A log session without a batch for logIdleTimeout has delivered what the owner's kernel still held.
+const logIdleTimeout = 250 * time.Millisecond
+
+// acceptTailOffer starts to fetch the tails that the node lacks, oldest first, and replies with the others.
+func (e *Engine) acceptTailOffer(l *link, offer *wire.TailList) {
+	reply := &wire.TailList{}
+	slices.SortStableFunc(offer.Tails, func(a, b *wire.GroupTail) int { return cmp.Compare(a.DeadlineNanoseconds, b.DeadlineNanoseconds) })
+	for _, tail := range offer.Tails {
+		g := e.groups[store.GroupID(tail.GroupId)]
+		if g == nil || !g.isRemoteFollower() {
+			continue
+		}
+		record := g.metadata.Record
+		if g.isStoppedOwner(l, tail) {
+			g.sealEpoch() // The controller's seal may never arrive.
+		}
+		// A new owner offers the tail of the previous epoch until it receives its record.
+		if record.Epoch != tail.Epoch && (!l.isFromOwner(record) || g.inbound.receiver != nil) {
+			continue
+		}
+		switch end := (tailReceiver{g}).GetValidEnd(tail); {
+		case end == 0:
+		case end <= g.end:
+			reply.Tails = append(reply.Tails, tail)
+		default:
+			tail.End = uint64(end)
+			if index := slices.IndexFunc(tail.LargeSequences, func(large uint64) bool { return large > uint64(g.end) }); index >= 0 {
+				tail.End = min(tail.End, tail.LargeSequences[index]-1)
+			}
+			g.transfer.StartTailFetch(l.peer.name, tail, tailReceiver{g})
+		}
+	}
+	if len(reply.Tails) > 0 {
+		message := &wire.PeerMessage{Kind: &wire.PeerMessage_TailReply{TailReply: reply}}
+		e.callWhenDurable(func() { l.sendMessage(message, nil) })
+	}
+}
+
+func (g *group) isRemoteFollower() bool { return g.membership != nil && g.mirror == nil }
+
+// isStoppedOwner reports whether tail, from l, proves that nobody serves the replica's epoch.
+func (g *group) isStoppedOwner(l *link, tail *wire.GroupTail) bool {
+	record := g.metadata.Record
+	return record.Epoch == tail.Epoch && record.Owner.Node == l.peer.name && !l.isSourceUnregistered
+}
+
+// tailReceiver implements transfer.TailReceiver.
+type tailReceiver struct{ *group }
+
+func (r tailReceiver) GetValidEnd(tail *wire.GroupTail) store.Sequence {
+	if !r.isRemoteFollower() {
+		return 0
+	}
+	return r.transfer.LimitToInheritedLog(store.Epoch(tail.Epoch), store.Sequence(tail.End))
+}
+
+func (r tailReceiver) IsLogArriving() bool {
+	receiver := r.inbound.receiver
+	return r.inbound.isFlowing && !receiver.link.isClosed && r.engine.getTime()-receiver.lastBatchTime < logIdleTimeout
+}
+
+func (r tailReceiver) CopyRecordPrefix(epoch store.Epoch, sequence store.Sequence) []byte {
+	isMatch := func(record *store.Record) bool {
+		return record != nil && record.Sequence == sequence && !isLargeRecord(record)
+	}
+	var data []byte
+	if partial := r.inbound.partial; r.getEpoch() == epoch && isMatch(partial) {
+		data = partial.Data[:max(len(partial.Data), r.inbound.prefixBytes)]
+	}
+	for _, kept := range r.engine.interruptedRecords {
+		if kept.group == r.group && kept.epoch == epoch && isMatch(kept.record) {
+			data = kept.record.Data
+		}
+	}
+	return slices.Clone(data[:len(data)/store.BlockSizeBytes*store.BlockSizeBytes])
+}
+
+// GetTailEnd returns the last sequence that the replica of id would have after a seal, or 0 without a replica.
+func (e *Engine) GetTailEnd(id store.GroupID) store.Sequence {
+	if g := e.groups[id]; g != nil {
+		return g.transfer.GetTailEnd()
+	}
+	return 0
+}

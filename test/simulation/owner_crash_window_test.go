@@ -1,0 +1,352 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/vfs"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// In these scenarios no fault is outside the documented bounds, so checkShipped covers every write.
+
+// discardSendBuffers drops what n has sent and its links to other regions have not carried yet, as a
+// crash of its machine does. It requires that no other node of the region uses those links.
+func (c *scenario) discardSendBuffers(n *node) {
+	for _, e := range n.instance.endpoints {
+		latency := c.network.latencies[n.region][e.remote.node.region]
+		e.inFlight = slices.DeleteFunc(e.inFlight, func(p packet) bool { return p.data != nil && p.arrivalTime > c.now+latency })
+	}
+	c.network.idleTimes[n.region] = [regionCount]time.Duration{}
+}
+
+func (c *scenario) crashOwner(outageDuration time.Duration) {
+	c.discardSendBuffers(c.owner)
+	c.owner.killProcess()
+	c.beginOutage(c.owner, outageDuration)
+}
+
+func (c *scenario) startOwnerChange(name string) {
+	c.tasks.SpawnTask(func(task *eventloop.Task) { _ = ownerChanges[name](c, task) })
+}
+
+// ownerInterruptions are the events through which the loss window must hold.
+var ownerInterruptions = map[string]func(*scenario){
+	"none":    func(*scenario) {},
+	"kill":    func(c *scenario) { c.crashOwner(untilEnd) },
+	"restart": func(c *scenario) { c.crashOwner(300 * time.Millisecond) },
+	"power loss": func(c *scenario) {
+		c.discardSendBuffers(c.owner)
+		c.owner.cutPower()
+		c.beginOutage(c.owner, untilEnd)
+	},
+	"pause": func(c *scenario) {
+		c.markNodeStopped(c.owner, untilEnd)
+		c.pauseProcess(c.owner.instance.process, untilEnd)
+	},
+	"termination": func(c *scenario) { c.terminateNode(c.owner, time.Second) },
+	"handover":    func(c *scenario) { c.startOwnerChange("handover") },
+	"switchover":  func(c *scenario) { c.startOwnerChange("switchover") },
+}
+
+// prepareMirroredLinks returns connections to volumeCount volumes of c.owner, whose standby is c.standby.
+func (c *scenario) prepareMirroredLinks(bytesPerSecond, volumeCount int) (connections []*connection) {
+	c.capacityBytes = 256 << 20
+	for _, n := range c.nodes {
+		c.restartNode(n)
+	}
+	c.waitUntilRepaired()
+	first := c.group
+	c.owner = c.findNode(first.record.Owner.Node)
+	for index := 0; len(connections) < volumeCount; index++ {
+		if index > 0 {
+			c.group = c.createGroup(&epochvolv1.CreateVolumesRequest{
+				Names: []string{fmt.Sprint("volume-", index)}, Region: regionNames[east], StandbyRegion: regionNames[north], RemoteCopies: 1,
+			})
+		}
+		if c.group.record.Owner.Node == c.owner.name {
+			c.waitUntilMirrorComplete()
+			c.connectToOwner()
+			connections = append(connections, c.connection)
+		}
+	}
+	c.group, c.connection = first, connections[0]
+	c.network.wanBytesPerSecond, c.maxDiskLatency = bytesPerSecond, time.Millisecond
+	c.task.SleepFor(2 * lossWindow)
+	return connections
+}
+
+// startClosedLoop keeps queueDepth writes of 32 KiB pending on writing, for duration.
+func (c *scenario) startClosedLoop(writing *connection, queueDepth int, duration time.Duration) {
+	endTime := c.now + duration
+	c.tasks.SpawnTask(func(task *eventloop.Task) {
+		for ; c.now < endTime && writing.isUsable(); task.SleepFor(time.Millisecond) {
+			for writing.pendingCount < queueDepth && writing.instance.pauseCount == 0 {
+				c.submitRequest(writing, nbd.Request{Command: nbd.CommandWrite, Length: 8 * store.BlockSizeBytes})
+			}
+		}
+	})
+}
+
+// measureWorstLag returns the longest time from the reply to a write of connections until another region has it.
+func (c *scenario) measureWorstLag(connections []*connection, duration time.Duration) (worstLag time.Duration) {
+	deliveredCounts := make([]int, len(connections))
+	for endTime := c.now + duration; c.now < endTime; c.task.SleepFor(10 * time.Millisecond) {
+		for index, writing := range connections {
+			for _, entry := range writing.epoch.log[deliveredCounts[index]:] {
+				o := entry.operation
+				if o != nil && !o.isAcknowledged {
+					break
+				}
+				if o != nil && !c.hasLeftRegion(o) && !c.isBufferedRemotely(o) {
+					worstLag = max(worstLag, c.now-o.acknowledgeTime)
+					break
+				}
+				deliveredCounts[index]++
+			}
+		}
+	}
+	return worstLag
+}
+
+func TestLossWindowHoldsThroughEachInterruptionOfTheOwner(t *testing.T) {
+	t.Parallel()
+	const fastLinkBytesPerSecond, warmUpTime = 12_000_000, 2 * time.Second
+	// Each load returns when the links have just become as slow as the documented bounds permit.
+	loads := map[string]func(*scenario) []*connection{
+		"minimum budget": func(c *scenario) []*connection {
+			connections := c.prepareMirroredLinks(minPairBytesPerSecond, 4)
+			for _, writing := range connections {
+				c.startClosedLoop(writing, 16, 100*time.Millisecond)
+			}
+			c.task.SleepFor(50 * time.Millisecond)
+			return connections
+		},
+		"one volume": func(c *scenario) []*connection {
+			connections := c.prepareMirroredLinks(fastLinkBytesPerSecond, 1)
+			c.startClosedLoop(connections[0], 64, warmUpTime+time.Second)
+			c.task.SleepFor(warmUpTime)
+			c.network.wanBytesPerSecond /= 16
+			return connections
+		},
+		"four volumes": func(c *scenario) []*connection {
+			connections := c.prepareMirroredLinks(fastLinkBytesPerSecond, 4)
+			for _, writing := range connections {
+				c.startClosedLoop(writing, 16, warmUpTime+time.Second)
+			}
+			c.task.SleepFor(warmUpTime)
+			c.network.wanBytesPerSecond /= 16
+			return connections
+		},
+		"burst beside a steady volume": func(c *scenario) []*connection {
+			connections := c.prepareMirroredLinks(fastLinkBytesPerSecond, 4)
+			c.startClosedLoop(connections[0], 4, warmUpTime+time.Second)
+			c.task.SleepFor(warmUpTime)
+			c.network.wanBytesPerSecond /= 16
+			for _, writing := range connections[1:] {
+				c.startClosedLoop(writing, 64, time.Second)
+			}
+			c.task.SleepFor(20 * time.Millisecond)
+			return connections
+		},
+	}
+	for loadName, startLoad := range loads {
+		for name, interruptOwner := range ownerInterruptions {
+			for _, delay := range []time.Duration{0, 500 * time.Millisecond, 2500 * time.Millisecond} {
+				t.Run(fmt.Sprint(loadName, ", ", name, " after ", delay), func(t *testing.T) {
+					runScenario(t, 2, time.Minute, func(c *scenario) {
+						connections := startLoad(c)
+						c.scheduleEvent(delay, func() { interruptOwner(c) })
+						t.Logf("worstLag=%s", c.measureWorstLag(connections, 2*lossWindow))
+						c.network.wanBytesPerSecond = 0
+					})
+				})
+			}
+		}
+	}
+}
+
+const largeVolumeBlockCount = 1024
+
+// selectLargeVolume creates a volume that takes writes of several MiB, on links of bytesPerSecond.
+func (c *scenario) selectLargeVolume(bytesPerSecond int) {
+	c.prepareMirroredLinks(0, 1)
+	c.selectNewVolume(largeVolumeBlockCount, 2)
+	c.waitUntilMirrorComplete()
+	c.network.wanBytesPerSecond = bytesPerSecond
+}
+
+// The mirror's horizon precedes the large write, although the write is confirmed.
+func TestMirrorOffersTheWritesAfterAConfirmedLargeWrite(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		c.selectLargeVolume(8_000_000)
+		c.dropControllerCalls()
+		c.startClosedLoop(c.connection, 8, 2*time.Second)
+		c.task.SleepFor(2600 * time.Millisecond)
+		large := c.submitRequest(c.connection, nbd.Request{Command: nbd.CommandWrite, Length: 2112 << 10})
+		c.waitUntilTrue("the large write has a sequence", func() bool { return large.sequence != 0 })
+		for range 32 {
+			c.submitRequest(c.connection, nbd.Request{Command: nbd.CommandWrite, Length: 48 << 10})
+		}
+		for !large.isCompleted {
+			c.task.SleepFor(100 * time.Microsecond)
+		}
+		c.task.SleepFor(time.Millisecond)
+		c.crashOwner(untilEnd)
+		last := c.connection.epoch.log[c.connection.epoch.acknowledged-1].operation
+		if !last.isAcknowledged || c.hasLeftRegion(last) {
+			c.reportFailure("isAcknowledged=%t, and the scenario needs an acknowledged write that is in one region", last.isAcknowledged)
+		}
+		c.task.SleepFor(2 * lossWindow)
+	})
+}
+
+func TestPartlySentWriteContinuesAfterTheOwnersCrash(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"kill", "restart", "power loss", "switchover"} {
+		for _, delay := range []time.Duration{300 * time.Millisecond, 2250 * time.Millisecond} {
+			t.Run(fmt.Sprint(name, " after ", delay), func(t *testing.T) {
+				runScenario(t, 2, time.Minute, func(c *scenario) {
+					c.selectLargeVolume(minPairBytesPerSecond)
+					write := c.submitRequest(c.connection, nbd.Request{Command: nbd.CommandWrite, Length: 1200 << 10})
+					c.requireSuccess(c.awaitOperation(c.task, write))
+					if c.task.SleepFor(delay); c.hasLeftRegion(write) {
+						c.reportFailure("the write has left after %s, and the scenario needs a partly sent one", delay)
+					}
+					ownerInterruptions[name](c)
+					t.Logf("worstLag=%s", c.measureWorstLag([]*connection{c.connection}, 2*lossWindow))
+				})
+			})
+		}
+	}
+}
+
+// The standby answers the offer of the owner's pause only after the offer of its crash was made.
+func TestReplyToAnOldTailOfferKeepsTheNewOne(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		mirror := c.waitUntilMirrorComplete()
+		c.dropControllerCalls()
+		c.network.wanBytesPerSecond = minPairBytesPerSecond
+		c.writeBlocks(2)
+		c.task.SleepFor(15 * time.Millisecond)
+		c.markNodeStopped(c.owner, 1200*time.Millisecond)
+		c.pauseProcess(c.owner.instance.process, 1200*time.Millisecond)
+		var replies []*endpoint
+		c.network.isSessionBlocked = func(from *endpoint) bool {
+			next := from.inFlight[0].data
+			isHeld := from.remote.node == mirror && next != nil && c.decodeHeader(next).GetTailReply() != nil
+			if isHeld && !slices.Contains(replies, from) {
+				replies = append(replies, from)
+			}
+			return isHeld
+		}
+		c.task.SleepFor(1600 * time.Millisecond)
+		c.startClosedLoop(c.connection, 16, time.Millisecond)
+		c.task.SleepFor(50 * time.Millisecond)
+		if len(replies) == 0 {
+			c.reportFailure("no follower has answered an offer during the owner's pause")
+			return
+		}
+		oldReply, session := replies[0].inFlight[0], replies[0]
+		c.network.isSessionBlocked = nil
+		c.crashOwner(untilEnd)
+		// A copy of the reply arrives at every moment at which the new offer may begin.
+		for range 100 {
+			session.remote.receivePacket(oldReply.data, 0)
+			c.task.SleepFor(10 * time.Millisecond)
+		}
+		c.task.SleepFor(2 * lossWindow)
+	})
+}
+
+// The takeover waits for the standby, so the witness only buffers the tail.
+func TestEmptiedOwnerDoesNotEndTheTailOffer(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		c.prepareMirroredLinks(minPairBytesPerSecond, 1)
+		c.stopNode(c.standby)
+		c.task.SleepFor(1500 * time.Millisecond)
+		c.startClosedLoop(c.connection, 20, time.Millisecond)
+		c.task.SleepFor(50 * time.Millisecond)
+		c.crashOwner(4 * time.Second)
+		c.countDiskLoss(c.owner)
+		c.owner.replaceDisk(vfs.NewMemory())
+		c.task.SleepFor(3 * lossWindow)
+		c.requirePath("write buffered at the end of the loss window")
+	})
+}
+
+// The mirror could have sent the write until its region was lost, long after the last contact with the owner.
+func TestReportCountsTheLossWindowFromTheLossOfTheMirror(t *testing.T) {
+	runScenario(t, 2, 10*time.Second, func(c *scenario) {
+		c.waitUntilMirrorComplete()
+		c.network.isCallLost = func(_ *node, request *wire.NodeRequest) bool { return isSealCall(request) }
+		c.blockRemoteLog()
+		c.writeBlocks(2)
+		c.stopNode(c.owner)
+		c.task.SleepFor(lossWindow + 3*time.Second)
+		c.cutRegionPower(east, untilEnd)
+		c.network.isCallLost = nil
+		c.waitUntilEpoch(2)
+		c.requireLostWriteCount(1, 1)
+		if report := c.getFailover("first"); report.MayExceedLossWindow != nil && !*report.MayExceedLossWindow {
+			c.reportFailure("the report is %v, expected that may_exceed_loss_window is not false", report)
+		}
+	})
+}
+
+// An unsealed follower's records count as confirmed, although the owner's disk may lack a mirror's record.
+func TestFollowerStoresNoBufferedTailBeforeItsSeal(t *testing.T) {
+	t.Parallel()
+	for operationCount := 15; operationCount <= 75; operationCount += 20 {
+		t.Run(fmt.Sprint("power loss at disk operation ", operationCount), func(t *testing.T) {
+			runScenario(t, 2, time.Minute, func(c *scenario) {
+				c.prepareMirroredLinks(0, 1)
+				c.capacityBytes = 16 << 20 // A commit has 1/32 of it.
+				c.restartNode(c.standby)
+				c.task.SleepFor(2 * time.Second)
+				c.dropControllerCalls()
+				e, standby := c.group.getCurrentEpoch(), c.standby
+				last := c.writeUnconfirmed(c.witness)
+				for range 24 { // The tail needs several commits.
+					last = c.submitRequest(c.connection, nbd.Request{Command: nbd.CommandWrite, Length: 8 * store.BlockSizeBytes})
+				}
+				c.requireSuccess(c.awaitOperation(c.task, last))
+				c.stopNode(c.owner)
+				c.waitUntilTrue("the standby has buffered the tail", func() bool { return c.isBufferedRemotely(last) })
+				sealing := standby.instance
+				sealing.PostCallback(func() {
+					sealing.crashCountdown = operationCount
+					sealing.engine.HandleRequest(&wire.NodeRequest{
+						FormatVersion: wire.FormatVersion, ClusterId: c.cluster.ClusterID, NodeName: standby.name, StoreId: sealing.getIdentity().StoreId,
+						Kind: &wire.NodeRequest_Seal{Seal: &wire.SealRequest{Records: []*wire.GroupRecord{c.group.record}}},
+					}, func(*wire.NodeResponse) {})
+				})
+				c.waitUntilTrue("the standby has restarted", func() bool { return standby.instance != nil && standby.instance != sealing })
+				if replica := standby.instance.getReplica(c.group); replica.SealedEpoch < e.number && getReplicaEnd(replica.ReplicaState) > e.confirmed {
+					c.reportFailure("the unsealed standby has ranges %v, expected an end of %d", replica.Ranges, e.confirmed)
+				}
+			})
+		})
+	}
+}
+
+func TestUnregisteredOwnerOffersItsTailToTheSpare(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.failRegionAndSettle(north)
+		spare, mirror := c.findFollower(wire.Role_ROLE_SPARE), c.findFollower(wire.Role_ROLE_MIRROR)
+		c.dropControllerCalls()
+		write := c.writeUnconfirmed(c.findFollower(wire.Role_ROLE_WITNESS))
+		c.stopNode(mirror)
+		c.restartNode(c.owner)
+		c.task.SleepFor(lossWindow)
+		if end := uint64(spare.instance.engine.GetTailEnd(c.group.id)); end < write.sequence {
+			c.reportFailure("the spare's tail ends at %d, expected sequence %d", end, write.sequence)
+		}
+	})
+}
