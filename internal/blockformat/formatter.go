@@ -9,22 +9,15 @@ import (
 	"os"
 	"os/exec"
 	"strings"
-
-	"golang.org/x/sys/unix"
 )
 
-// A device is formatted only if its first and last probeBytes were read and are zero and no
-// block between them is allocated, or if it has the marker. The marker is the first block of the
-// last probeBytes. It is synced before the format starts and erased before the first use, and a
-// failover keeps a prefix of the writes. So a device with the marker has an interrupted format and
-// no user data. The marker names the volume's ID, so that a stored image of another volume cannot
-// be mistaken for it.
-const (
-	blockBytes = 4096
-	probeBytes = 1 << 20
-	// MarkerPrefix precedes the volume's ID in the marker.
-	MarkerPrefix = "epochvol is formatting "
-)
+// A device is formatted only if each allocated block is zero, or was written by an interrupted format.
+// A format first syncs a marker, from which a later call learns which blocks those can be. The marker
+// alone proves nothing, since another program can have used the volume after the interruption.
+
+// MarkerPrefix starts a marker, which is one block. That of a filesystem lies chunkBytes before the end
+// of the device, and continues with the ID of the volume that got it. That of LUKS is in luks_header.go.
+const MarkerPrefix = "epochvol is formatting "
 
 // blkidUnrecognizedStatus is the exit status of blkid for a device without a signature.
 const blkidUnrecognizedStatus = 2
@@ -58,83 +51,142 @@ type Formatter struct {
 	VolumeID   string
 	// HasData reports whether a range of the device has an allocated block.
 	HasData func(offset, length int64) (bool, error)
+	// isPlaintext means that the device is a mapping, whose unallocated blocks do not read as zeros.
+	isPlaintext bool
 }
 
-func (f Formatter) getMarkerOffset() int64 {
-	return (f.SizeBytes - probeBytes) / blockBytes * blockBytes
-}
+func isMarker(block []byte) bool { return bytes.HasPrefix(block, []byte(MarkerPrefix)) }
 
-func (f Formatter) createMarker() []byte {
+func createMarker(suffix []byte) []byte {
 	marker := make([]byte, blockBytes)
-	copy(marker, MarkerPrefix+f.VolumeID)
+	copy(marker, append([]byte(MarkerPrefix), suffix...))
 	return marker
 }
 
-// probeDevice reads the device itself, because blkid reports a read error as an absent signature. It
-// bypasses the page cache, which does not show the writes of a mapping above the device.
-func (f Formatter) probeDevice() (isBlank, hasMarker bool, _ error) {
-	information, err := os.Stat(f.DevicePath)
-	if err != nil {
-		return false, false, err
-	}
-	flags := os.O_RDONLY
-	if !information.Mode().IsRegular() {
-		flags |= unix.O_DIRECT
-	}
-	file, err := os.OpenFile(f.DevicePath, flags, 0)
-	if err != nil {
-		return false, false, err
-	}
-	defer file.Close()
-	content, err := unix.Mmap(-1, 0, probeBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
-	if err != nil {
-		return false, false, fmt.Errorf("allocate %d aligned bytes: %w", probeBytes, err)
-	}
-	defer func() { _ = unix.Munmap(content) }()
-	isBlank = true
-	for _, offset := range []int64{0, f.getMarkerOffset()} {
-		if _, err := file.ReadAt(content, offset); err != nil {
-			return false, false, fmt.Errorf("read %d bytes of %s at offset %d: %w", probeBytes, f.DevicePath, offset, err)
-		}
-		isBlank = isBlank && bytes.Count(content, []byte{0}) == len(content)
-	}
-	return isBlank, bytes.HasPrefix(content, f.createMarker()), nil
-}
+func acceptNoBlock(int64, []byte) (bool, error) { return false, nil }
 
-// writeSynced returns once content is durable.
-func (f Formatter) writeSynced(content []byte, offset int64) error {
-	file, err := os.OpenFile(f.DevicePath, os.O_WRONLY|os.O_SYNC, 0)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteAt(content, offset)
-	return errors.Join(err, file.Close())
-}
-
-// FormatIfBlank calls writeFormat only for a device without data. writeFormat must not discard, which
-// would erase the marker, and must sync its writes.
-func (f Formatter) FormatIfBlank(writeFormat func() error) error {
-	isBlank, hasMarker, err := f.probeDevice()
-	if err != nil || !isBlank && !hasMarker {
-		return err
-	}
-	if !hasMarker {
-		// A filesystem whose first blocks were zeroed can still be repaired.
-		if hasData, err := f.HasData(probeBytes, f.getMarkerOffset()-probeBytes); err != nil || hasData {
+// FormatIfBlank calls writeFormat for the device only if that has no data. writeFormat must not
+// discard, which would erase the marker, and must sync its writes. After an interruption it is first
+// called for a sparse file, and must use the same sectors of every path of one size.
+func (f Formatter) FormatIfBlank(writeFormat func(path string) error) error {
+	err := f.runWithDevice(func(d openedDevice) error {
+		previousOffset, err := d.findMarker()
+		if err != nil {
 			return err
 		}
+		if previousOffset < 0 {
+			err = d.eraseFormat(acceptNoBlock)
+		} else {
+			err = d.eraseFilesystem(previousOffset+chunkBytes, writeFormat)
+		}
+		if err != nil {
+			return err
+		}
+		markerOffset := (f.SizeBytes - chunkBytes) / blockBytes * blockBytes
+		if err := d.writeSynced(deviceWrite{markerOffset, createMarker([]byte(f.VolumeID))}); err != nil {
+			return err
+		}
+		if previousOffset >= 0 && previousOffset != markerOffset {
+			if err := d.eraseMarker(previousOffset); err != nil {
+				return err
+			}
+		}
+		if err := writeFormat(f.DevicePath); err != nil {
+			return err
+		}
+		return d.eraseMarker(markerOffset)
+	})
+	if errors.Is(err, errForeignData) {
+		return nil
 	}
-	if err := f.writeSynced(f.createMarker(), f.getMarkerOffset()); err != nil {
+	return err
+}
+
+// findMarker returns the offset of a filesystem's marker, or -1. The volume may have grown since the
+// format, whose marker is then within chunkBytes of the last allocated block.
+func (d openedDevice) findMarker() (int64, error) {
+	end := d.SizeBytes / blockBytes * blockBytes
+	for start := int64(0); end-start > chunkBytes; {
+		middle := start + (end-start)/blockBytes/2*blockBytes
+		hasData, err := d.HasData(middle, end-middle)
+		if err != nil {
+			return 0, err
+		}
+		if hasData {
+			start = middle
+		} else {
+			end = middle
+		}
+	}
+	markerOffset := int64(-1)
+	for offset := max(0, end-2*chunkBytes); offset < end; offset += chunkBytes {
+		content, err := d.readChunk(offset, end)
+		if err != nil {
+			return 0, err
+		}
+		for index := 0; index < len(content); index += blockBytes {
+			if isMarker(content[index:]) {
+				markerOffset = offset + int64(index)
+			}
+		}
+	}
+	return markerOffset, nil
+}
+
+// eraseMarker leaves the block at offset as it is if the format has stored its own data there.
+func (d openedDevice) eraseMarker(offset int64) error {
+	block, err := d.readChunk(offset, offset+blockBytes)
+	if err != nil || !isMarker(block) {
 		return err
 	}
-	if err := writeFormat(); err != nil {
+	return d.writeSynced(deviceWrite{offset, zeroChunk[:blockBytes]})
+}
+
+// eraseFilesystem is eraseFormat for the sectors that writeFormat uses on a device of sizeBytes.
+func (d openedDevice) eraseFilesystem(sizeBytes int64, writeFormat func(path string) error) error {
+	sample, samplePath, err := createUnlinkedFile(sizeBytes)
+	if err != nil {
 		return err
 	}
-	// The format may have stored its own data in the marker's block.
-	if _, hasMarker, err = f.probeDevice(); err != nil || !hasMarker {
-		return err
+	defer sample.Close()
+	if err := writeFormat(samplePath); err != nil {
+		return fmt.Errorf("find the sectors of an interrupted format: %w", err)
 	}
-	return f.writeSynced(make([]byte, blockBytes), f.getMarkerOffset())
+	expected, unitBytes := make([]byte, blockBytes), sectorBytes
+	if d.isPlaintext { // A write of a part of a block also stores the noise around it.
+		unitBytes = blockBytes
+	}
+	return d.eraseFormat(func(offset int64, block []byte) (bool, error) {
+		if offset >= sizeBytes {
+			return false, nil
+		}
+		if _, err := sample.ReadAt(expected, offset); err != nil {
+			return false, err
+		}
+		for index := 0; index < len(block); index += unitBytes {
+			end := min(index+unitBytes, len(block))
+			if isZero(expected[index:end]) && !isZero(block[index:end]) {
+				return false, nil
+			}
+		}
+		return true, nil
+	})
+}
+
+// createUnlinkedFile returns a sparse file that no kill leaves behind, and its path for a child process.
+func createUnlinkedFile(sizeBytes int64) (*os.File, string, error) {
+	file, err := os.CreateTemp("", "epochvol-format-")
+	if err != nil {
+		return nil, "", err
+	}
+	if err := errors.Join(os.Remove(file.Name()), file.Truncate(sizeBytes)); err != nil {
+		return nil, "", errors.Join(err, file.Close())
+	}
+	return file, getDescriptorPath(file), nil
+}
+
+func getDescriptorPath(file *os.File) string {
+	return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), file.Fd())
 }
 
 // ReadContentType returns blkid's name of the device's format, or "" if it has no signature.

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 )
 
@@ -84,7 +83,7 @@ func (f Formatter) OpenLUKS(key []byte, isReadOnly bool) (Formatter, error) {
 			f.DevicePath, f.SizeBytes, blockBytes, MinLUKSBytes)
 	}
 	if !isReadOnly {
-		if err := f.FormatIfBlank(func() error { return f.writeLUKS(key) }); err != nil {
+		if err := f.encryptIfBlank(key); err != nil {
 			return Formatter{}, err
 		}
 	}
@@ -96,32 +95,25 @@ func (f Formatter) OpenLUKS(key []byte, isReadOnly bool) (Formatter, error) {
 		return Formatter{}, fmt.Errorf("the volume holds %s, expected LUKS: %w",
 			cmp.Or(contentType, "data without a signature"), ErrNotEncrypted)
 	}
-	return f.openMapping(key, isReadOnly)
+	plaintext, err := f.openMapping(key, isReadOnly)
+	if err == nil && !isReadOnly {
+		err = plaintext.zeroEndsIfUnallocated()
+	}
+	return plaintext, err
 }
 
-// writeLUKS ends with the one block that replaces the marker, so it is complete or can be repeated.
-func (f Formatter) writeLUKS(key []byte) error {
-	_, err := runWithInput(key, "cryptsetup", "luksFormat", "--batch-mode", "--key-file", "-", "--type", "luks2",
-		"--cipher", "aes-xts-plain64", "--key-size", "512", "--sector-size", strconv.Itoa(blockBytes),
-		"--pbkdf", "pbkdf2", "--pbkdf-force-iterations", strconv.Itoa(keyIterationCount),
-		"--offset", strconv.Itoa(LUKSHeaderBytes/512), "--luks2-keyslots-size", "2M", f.DevicePath)
-	if err != nil {
+// zeroEndsIfUnallocated keeps programs from finding a signature in the noise of a new plaintext.
+func (f Formatter) zeroEndsIfUnallocated() error {
+	if hasData, err := f.HasData(0, f.SizeBytes); err != nil || hasData {
 		return err
 	}
-	plaintext, err := f.openMapping(key, false)
-	if err != nil {
-		return err
-	}
-	zeros, markerOffset := make([]byte, probeBytes), plaintext.getMarkerOffset()
-	err = errors.Join(plaintext.writeSynced(zeros, 0), plaintext.writeSynced(zeros[blockBytes:], markerOffset+blockBytes))
-	if err == nil {
-		err = plaintext.writeSynced(zeros[:blockBytes], markerOffset)
-	}
-	return errors.Join(err, CloseLUKS(f.DevicePath))
+	return f.runWithDevice(func(d openedDevice) error {
+		return d.writeSynced(deviceWrite{0, zeroChunk[:]}, deviceWrite{f.SizeBytes - chunkBytes, zeroChunk[:]})
+	})
 }
 
 func (f Formatter) openMapping(key []byte, isReadOnly bool) (Formatter, error) {
-	plaintext := Formatter{DevicePath: GetMappingPath(f.DevicePath), VolumeID: f.VolumeID}
+	plaintext := Formatter{DevicePath: GetMappingPath(f.DevicePath), VolumeID: f.VolumeID, isPlaintext: true}
 	plaintext.HasData = func(offset, length int64) (bool, error) { return f.HasData(LUKSHeaderBytes+offset, length) }
 	// Without the kernel's keyring, a resize needs no key.
 	command := []string{"cryptsetup", "open", "--key-file", "-", "--disable-keyring", "--allow-discards"}

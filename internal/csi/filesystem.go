@@ -27,9 +27,9 @@ var filesystems = map[string]struct {
 // prepareFilesystem returns the type of the filesystem on a device that is not mounted, after
 // creating or checking it. An empty requestedType accepts each supported type.
 func prepareFilesystem(f blockformat.Formatter, requestedType string) (string, error) {
-	err := f.FormatIfBlank(func() error {
+	err := f.FormatIfBlank(func(path string) error {
 		command := filesystems[cmp.Or(requestedType, defaultFilesystemType)].formatCommand
-		_, err := blockformat.RunProgram(append(slices.Clone(command), f.DevicePath)...)
+		_, err := blockformat.RunProgram(append(slices.Clone(command), path)...)
 		return err
 	})
 	if err != nil {

@@ -69,12 +69,18 @@ func TestEncryptedDeviceStoresNoPlaintext(t *testing.T) {
 	h.expectOutput("epochvol attachment list --json", "[]")
 
 	t.Log("An interrupted format is repeated, and leaves a blank plaintext.")
-	h.RunScript(fmt.Sprintf(`device=%s; echo partial | dd of=$device
-		printf '%s%s' | dd of=$device bs=1M seek=31 conv=fsync; epochvol attachment remove interrupted`,
-		h.addDevice("interrupted"), blockformat.MarkerPrefix, c.getVolume("interrupted").GetId()))
+	h.RunScript(fmt.Sprintf(`printf '%s' | dd of=%s conv=fsync; udevadm settle; epochvol attachment remove interrupted`,
+		blockformat.MarkerPrefix, h.addDevice("interrupted")))
 	h.RunScript(`device=$(epochvol attachment add interrupted --device --key-file /run/key)
 		cmp -n 1048576 $device /dev/zero; tail -c 1048576 $device | cmp -n 1048576 - /dev/zero
 		udevadm settle; epochvol attachment remove interrupted`)
+
+	t.Log("A usable header stays, even beside the marker that an earlier release left in the last MiB.")
+	h.RunScript(fmt.Sprintf(`device=%s; before=$(cryptsetup luksUUID $device)
+		printf '%s%s' | dd of=$device bs=4096 seek=7936 conv=sync,fsync; udevadm settle; epochvol attachment remove interrupted
+		epochvol attachment add interrupted --device --key-file /run/key; udevadm settle
+		[ $(cryptsetup luksUUID /dev/disk/by-id/epochvol-interrupted) = $before ]; epochvol attachment remove interrupted`,
+		h.addDevice("interrupted"), blockformat.MarkerPrefix, c.getVolume("interrupted").GetId()))
 
 	t.Log("A filesystem, its snapshot and its growth work with the key alone.")
 	path := h.addDevice("db --key-file /run/key")
