@@ -56,7 +56,7 @@ In 6.12, a new size freezes the queue with the generic netlink lock held. If the
 - A stop ends the server only after the change of the size has returned.
 - An ended volume answers `EIO`, where other clients get a closed connection.
 
-A `SIGKILL` during the freeze remains. `TestKernelDeviceSurvivesKillDuringResize` provokes it with 16 reads at 2 IOPS: the killed process still exists after 20 s. A helper process for the resize does not help, since the next process needs the same lock.
+A `SIGKILL` during the freeze remained, until the [drain](bugs/kill-during-resize-hangs-devices.md). With 16 reads at 2 IOPS, the killed process still existed after 20 s. A helper process for the resize does not help, since the next process needs the same lock.
 A temporary netlink timeout would free the lock, but would fail the device in an ordinary stall.
 
 Eight resizes under fio with verification, four of them followed by a kill, reached the device 0.9 to 1.8 s after `volume resize` returned.

@@ -12,3 +12,5 @@ A tenant needs a volume that the cluster's operator cannot read. These choices w
 | A volume needs both the attribute `encryption` and the Secret | With the Secret alone, a mistyped entry would store plaintext |
 
 The probe for the marker reads with `O_DIRECT`. The page cache of `/dev/nbdN` does not show the writes of the mapping, and a cached marker would format the volume again.
+
+The marker and the order of the format were later replaced: see [Formats, mappings and links on a host](host-destructive-steps.md).

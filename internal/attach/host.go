@@ -1,6 +1,7 @@
 package attach
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,7 +50,8 @@ type Host struct {
 	directory string
 	// serviceName is client.AttachOptions.ServiceName.
 	serviceName string
-	// positionDirectory has a position file for each volume.
+	// positionDirectory has a position file for each volume. positionMutex guards it, and is locked last.
+	positionMutex     sync.Mutex
 	positionDirectory string
 	// saveMutex orders the versions of the state file. It is locked before mutex.
 	saveMutex sync.Mutex
@@ -149,12 +151,15 @@ func (h *Host) findEntry(name string) (*entry, Status) {
 
 // addAttachment replaces a failed attachment of the same name.
 func (h *Host) addAttachment(ctx context.Context, request AddRequest) (Status, error) {
+	if err := ValidateName(request.Name); err != nil {
+		return Status{}, err
+	}
 	if err := h.reserveName(request.Name); err != nil {
 		return Status{}, err
 	}
 	defer h.releaseName(request.Name)
 	if request.IsDevice { // This comes first, so that an unsupported device fences no other host.
-		if err := device.PrepareProcess(); err != nil {
+		if err := cmp.Or(device.PrepareProcess(), h.checkLinkName(request.Name)); err != nil {
 			return Status{}, err
 		}
 	}
@@ -164,6 +169,7 @@ func (h *Host) addAttachment(ctx context.Context, request AddRequest) (Status, e
 		}
 		previous.cancel(errRemoved) // A failed snapshot still listens, to give its clients the reason.
 		<-previous.done
+		defer h.resumeRelease(previous)
 		if err := previous.disconnectDevice(); err != nil {
 			return Status{}, err
 		}
@@ -172,13 +178,13 @@ func (h *Host) addAttachment(ctx context.Context, request AddRequest) (Status, e
 		IsShared: request.IsShared, IsTakeover: request.IsTakeover, Host: request.Host, VolumeID: request.VolumeID,
 		ServiceName: h.serviceName, IsHostUnique: request.IsHostUnique,
 	}
-	proxy, err := h.opener.OpenProxy(ctx, request.Target, options)
-	if err != nil {
+	// This comes before the attachment, which may fence another host.
+	if err := h.resetPosition(request.Name); err != nil {
 		return Status{}, err
 	}
-	// A failed attachment of this name, or a removal that was killed, can have left a position.
-	if err := removeIfPresent(h.getPositionPath(request.Name)); err != nil {
-		return Status{}, errors.Join(err, proxy.Close())
+	proxy, err := h.opener.OpenProxy(ctx, request.Target, options)
+	if err != nil {
+		return Status{}, errors.Join(err, h.removePosition(request.Name))
 	}
 	added := record{Target: proxy.target, IsShared: request.IsShared, Host: request.Host}
 	if proxy.Device != nil {
@@ -203,11 +209,7 @@ func (h *Host) addEntry(e *entry) (Status, error) {
 		return Status{}, errors.Join(err, e.proxy.Close(), h.saveState())
 	}
 	h.startEntry(e)
-	status := e.getStatus()
 	h.mutex.Unlock()
-	if !e.IsDevice {
-		return status, nil
-	}
 	result := <-e.firstResult
 	if result.err != nil {
 		return Status{}, errors.Join(result.err, h.deleteEntry(e))
@@ -260,7 +262,9 @@ func (h *Host) disconnectClients(_ context.Context, request disconnectRequest) (
 		return Status{}, fmt.Errorf("%s is not a volume that this host serves", request.Name)
 	}
 	status := e.getStatus()
-	e.proxy.server.CloseConnections()
+	if !e.IsDevice { // A device grows on its connection, and a change of its size needs that to stay open.
+		e.proxy.server.CloseConnections()
+	}
 	return status, nil
 }
 
@@ -271,10 +275,25 @@ func (h *Host) deleteEntry(e *entry) error {
 		e.recordError(err, func() { e.Failure = err.Error() }) // The removal can be repeated.
 		return err
 	}
+	releaseError := e.releaseVolume()
+	if isClusterUnreachable(releaseError) {
+		e.recordError(errRemoved, func() { e.Failure, e.IsReleasePending = cmp.Or(e.Failure, errRemoved.Error()), true })
+		h.resumeRelease(e)
+		return fmt.Errorf("%s has ended, and stays listed as failed while this host repeats its release: %w", e.Name, releaseError)
+	}
 	h.mutex.Lock()
 	delete(h.entries, e.Name)
 	h.mutex.Unlock()
-	return errors.Join(e.releaseVolume(), h.saveState(), removeIfPresent(h.getPositionPath(e.Name)))
+	return errors.Join(releaseError, h.saveState(), h.removePosition(e.Name))
+}
+
+// resumeRelease starts the goroutine of an ended entry again, if it is still listed and holds its volume.
+func (h *Host) resumeRelease(e *entry) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.entries[e.Name] == e && e.IsReleasePending {
+		h.startEntry(e)
+	}
 }
 
 func (h *Host) listAttachments(context.Context, struct{}) ([]Status, error) {

@@ -81,7 +81,7 @@ func (e *entry) recordDeviceCheck(sizeBytes uint64, err error) {
 	e.reportResult(err)
 }
 
-// deviceResult is the outcome of an attempt to connect an entry's device.
+// deviceResult is the outcome of an attempt to serve an entry.
 type deviceResult struct {
 	status Status
 	err    error

@@ -46,6 +46,8 @@ type record struct {
 	NewestWrite client.WritePosition `json:"newest_write,omitzero"`
 	// Failure is why the attachment has ended permanently, or empty.
 	Failure string `json:"failure,omitempty"`
+	// IsReleasePending means that the attachment has failed, and that the cluster may still list it.
+	IsReleasePending bool `json:"is_release_pending,omitempty"`
 }
 
 func (e *entry) getResumeOptions() client.AttachOptions {

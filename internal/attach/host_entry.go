@@ -99,6 +99,30 @@ func (e *entry) runProxies(ctx context.Context) {
 			clock.SleepFor(ctx, resumeRetryDelay)
 		}
 	}
+	e.completeRelease(ctx)
+}
+
+// completeRelease repeats the release of a failed entry's volume until a controller answers, or ctx ends.
+func (e *entry) completeRelease(ctx context.Context) {
+	if !e.IsReleasePending {
+		return
+	}
+	err := e.releaseVolume()
+	e.logError("release failed", err)
+	for ; isClusterUnreachable(err); err = e.releaseVolume() {
+		if !clock.SleepFor(ctx, resumeRetryDelay) {
+			return
+		}
+	}
+	e.host.mutex.Lock()
+	e.IsReleasePending = false
+	e.host.mutex.Unlock()
+	e.logError("saving the state failed", e.host.saveState())
+}
+
+func isClusterUnreachable(err error) bool {
+	code := connect.CodeOf(err)
+	return code == connect.CodeUnavailable || code == connect.CodeDeadlineExceeded || errors.Is(err, context.DeadlineExceeded)
 }
 
 // isPermanent reports whether only an operator may attach the volume again after err.
@@ -159,6 +183,7 @@ func (e *entry) serveProxy(ctx context.Context) error {
 		return e.proxy.serveUntilEnded(ctx, e.serveDevice)
 	}
 	e.host.opener.logger.Info("serving", "attachment", e.Name, "uri", e.proxy.URI)
+	e.reportResult(nil)
 	return e.proxy.ServeClients(ctx)
 }
 
@@ -175,12 +200,9 @@ func (e *entry) saveAttachmentID(id uint64) {
 
 // recordFailure ends the entry permanently.
 func (e *entry) recordFailure(err error) {
-	e.recordError(err, func() { e.Failure = err.Error() })
-	e.logError("disconnecting the device failed", e.disconnectDevice())
 	// A fenced attachment is gone, or is a reservation that must stay for this host.
-	if !errors.Is(err, client.ErrFenced) {
-		e.logError("release failed", e.releaseVolume())
-	}
+	e.recordError(err, func() { e.Failure, e.IsReleasePending = err.Error(), !errors.Is(err, client.ErrFenced) })
+	e.logError("disconnecting the device failed", e.disconnectDevice())
 }
 
 // recordError notes that err has ended the proxy or its opening. It saves the effect of

@@ -21,6 +21,7 @@ func TestFencedEntryStartsNoRelease(t *testing.T) {
 	for _, cause := range []error{client.ErrFenced, client.ErrOutcomeUnknown} {
 		e := &entry{record: record{Target: Target{Name: "db"}}, host: host}
 		e.recordFailure(cause)
+		e.completeRelease(t.Context())
 		hasListed := controller.GetCallCount() > 0 // A release begins with a listing.
 		if expected := e.Failure != client.ErrFenced.Error(); hasListed != expected {
 			t.Errorf("hasListed=%t after %q, expected %t", hasListed, cause, expected)

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"unsafe"
 
@@ -44,8 +45,8 @@ func (s *sharedPosition) advancePosition(position client.WritePosition) {
 	}
 }
 
-// mapPosition creates the file at path if it does not exist. position is invalid after unmap.
-func mapPosition(path string) (position *sharedPosition, unmap func(), err error) {
+// mapPositionFile creates the file at path if it does not exist. position is invalid after unmap.
+func mapPositionFile(path string) (position *sharedPosition, unmap func(), err error) {
 	const sizeBytes = int(unsafe.Sizeof(sharedPosition{}))
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
@@ -94,24 +95,62 @@ func removeIfPresent(path string) error {
 	return nil
 }
 
-// getPositionPath requires a name that ValidateName accepts.
-func (h *Host) getPositionPath(name string) string { return filepath.Join(h.positionDirectory, name) }
+// mapPosition is that of the attachment name, which ValidateName must accept. It replaces a directory
+// that was deleted, as by logind's RemoveIPC.
+func (h *Host) mapPosition(name string) (position *sharedPosition, unmap func(), err error) {
+	h.positionMutex.Lock()
+	defer h.positionMutex.Unlock()
+	directory, err := openPositionDirectory(h.directory)
+	if err != nil {
+		return nil, nil, err
+	}
+	h.positionDirectory = directory
+	return mapPositionFile(filepath.Join(directory, name))
+}
+
+func (h *Host) removePosition(name string) error {
+	h.positionMutex.Lock()
+	defer h.positionMutex.Unlock()
+	return removeIfPresent(filepath.Join(h.positionDirectory, name))
+}
+
+// resetPosition allocates the position of a new attachment. A failed attachment of that name, or a
+// removal that was killed, can have left one.
+func (h *Host) resetPosition(name string) error {
+	if strings.Contains(name, "+") { // A snapshot has no writes.
+		return nil
+	}
+	position, unmap, err := h.mapPosition(name)
+	if err != nil {
+		return err
+	}
+	defer unmap()
+	position.sequence.Store(0)
+	return nil
+}
 
 // trackNewestWrite keeps the entry's position file current. The caller must end volume before it
 // calls stopTracking.
 func (e *entry) trackNewestWrite(volume *client.Device) (stopTracking func(), err error) {
-	position, unmap, err := mapPosition(e.host.getPositionPath(e.Name))
+	position, unmap, err := e.host.mapPosition(e.Name)
 	if err != nil {
 		return nil, err
 	}
 	position.advancePosition(volume.GetNewestWrite())
 	volume.WatchWrites(position.advancePosition)
-	return unmap, nil
+	return func() {
+		defer unmap()
+		e.host.mutex.Lock()
+		defer e.host.mutex.Unlock()
+		if newest := position.loadPosition(); newest.Sequence != 0 { // The file may have been deleted.
+			e.NewestWrite = newest
+		}
+	}, nil
 }
 
 // loadNewestWrite prefers the position file, which is never older than the state file.
 func (e *entry) loadNewestWrite() (client.WritePosition, error) {
-	position, unmap, err := mapPosition(e.host.getPositionPath(e.Name))
+	position, unmap, err := e.host.mapPosition(e.Name)
 	if err != nil {
 		return e.NewestWrite, err
 	}

@@ -17,6 +17,9 @@ import (
 // kernelCheckInterval is the period of the checks of a kernel device's connection and size.
 const kernelCheckInterval = 250 * time.Millisecond
 
+// alignedBlockBytes is the unit of Target.IsBlockAligned.
+const alignedBlockBytes = 4096
+
 var errSocketDiscarded = errors.New("the kernel has discarded the new socket")
 
 // kernelDevice is the part of device.Device that a kernelClient uses.
@@ -24,7 +27,9 @@ type kernelDevice interface {
 	ReplaceSocket(device.Export) error
 	ReadSize() (uint64, error)
 	InitializeQueue(sizeBytes uint64) error
-	SetSize(sizeBytes uint64) error
+	SetSize(sizeBytes uint64, reportWait func()) error
+	FreezeQueue() (device.Freeze, error)
+	CountPendingRequests() (int, error)
 }
 
 // kernelClient keeps one kernel device connected to one proxy, at the size of its volume.
@@ -38,10 +43,13 @@ type kernelClient struct {
 	exportBytes uint64
 	// sizeBytes is the size of device, once that has a socket and is initialized, and otherwise 0.
 	sizeBytes uint64
+	// freeze is that of the last drain, or nil.
+	freeze device.Freeze
 }
 
 // maintainDevice returns once ctx ends, or reportResult returns false for the result of a check.
 func (k *kernelClient) maintainDevice(ctx context.Context, reportResult func(error) (shouldContinue bool)) {
+	defer k.waitForFreeze()
 	for delay := time.Duration(0); clock.SleepFor(ctx, delay); {
 		err := k.updateDevice(ctx)
 		if ctx.Err() != nil || !reportResult(err) {
@@ -68,19 +76,18 @@ func (k *kernelClient) updateDevice(ctx context.Context) error {
 	if k.proxy.Device == nil {
 		return k.proxy.getSnapshotError()
 	}
-	sizeBytes := uint64(k.proxy.Device.GetSize())
-	if sizeBytes <= k.sizeBytes {
-		return nil
+	if sizeBytes := k.alignSize(uint64(k.proxy.Device.GetSize())); sizeBytes > k.sizeBytes {
+		return k.growDevice(ctx, sizeBytes)
 	}
-	// SetSize would block every netlink command of the machine for as long as requests stall.
-	if err := waitUntilOwnerAnswers(ctx, k.proxy.Device); err != nil || k.proxy.server.GetConnectionCount() == 0 {
-		return err
-	}
-	if err := k.device.SetSize(sizeBytes); err != nil {
-		return err
-	}
-	k.sizeBytes = sizeBytes
 	return nil
+}
+
+// alignSize returns the size of the device of a volume or a snapshot of sizeBytes.
+func (k *kernelClient) alignSize(sizeBytes uint64) uint64 {
+	if k.proxy.target.IsBlockAligned {
+		return sizeBytes / alignedBlockBytes * alignedBlockBytes
+	}
+	return sizeBytes
 }
 
 func (k *kernelClient) connectDevice(ctx context.Context) (err error) {
@@ -99,7 +106,8 @@ func (k *kernelClient) connectDevice(ctx context.Context) (err error) {
 func (k *kernelClient) initializeDevice() error {
 	sizeBytes, err := k.device.ReadSize()
 	if err == nil && sizeBytes == 0 {
-		sizeBytes, err = k.exportBytes, k.device.InitializeQueue(k.exportBytes)
+		sizeBytes = k.alignSize(k.exportBytes)
+		err = k.device.InitializeQueue(sizeBytes)
 	}
 	if err == nil {
 		k.sizeBytes = sizeBytes

@@ -35,24 +35,30 @@ func (k *fakeKernel) ReplaceSocket(export device.Export) (err error) {
 }
 
 func (k *fakeKernel) ReadSize() (uint64, error)              { return k.sizeBytes, nil }
-func (k *fakeKernel) InitializeQueue(sizeBytes uint64) error { return k.SetSize(sizeBytes) }
+func (k *fakeKernel) InitializeQueue(sizeBytes uint64) error { return k.SetSize(sizeBytes, nil) }
+func (k *fakeKernel) CountPendingRequests() (int, error)     { return 0, nil }
+func (k *fakeKernel) FreezeQueue() (device.Freeze, error)    { return nil, errors.ErrUnsupported }
 
-func (k *fakeKernel) SetSize(sizeBytes uint64) error {
+func (k *fakeKernel) SetSize(sizeBytes uint64, _ func()) error {
 	if k.sizeError == nil {
 		k.sizeBytes = sizeBytes
 	}
 	return k.sizeError
 }
 
+const requestMagic, simpleReplyMagic = 0x25609513, 0x67446698
+
+type trimRequest struct {
+	Magic, Command uint32
+	Cookie, Offset uint64
+	Length         uint32
+}
+
 // expectTrimReply sends a trim of one block, and expects a simple reply with that error.
 func (k *fakeKernel) expectTrimReply(offset uint64, expected syscall.Errno) {
 	k.t.Helper()
-	const requestMagic, simpleReplyMagic = 0x25609513, 0x67446698
-	nbdtest.RequireSuccess(k.t, binary.Write(k.socket, binary.BigEndian, struct {
-		Magic, Command uint32
-		Cookie, Offset uint64
-		Length         uint32
-	}{requestMagic, uint32(nbd.CommandTrim), 1, offset, 4096}))
+	request := trimRequest{requestMagic, uint32(nbd.CommandTrim), 1, offset, 4096}
+	nbdtest.RequireSuccess(k.t, binary.Write(k.socket, binary.BigEndian, request))
 	var reply [16]byte
 	_, err := io.ReadFull(k.socket, reply[:])
 	nbdtest.RequireSuccess(k.t, err)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -80,7 +81,10 @@ func (l *pairListener) passToServer(serverEnd *os.File) error {
 }
 
 // kernelBackend is a backend whose only client is the kernel's driver.
-type kernelBackend struct{ nbd.Backend }
+type kernelBackend struct {
+	nbd.Backend
+	newestConnection *atomic.Pointer[kernelExport]
+}
 
 func (b kernelBackend) OpenExport(
 	ctx context.Context, name string, info nbd.ClientInfo, disconnect func(),
@@ -89,13 +93,18 @@ func (b kernelBackend) OpenExport(
 	if err != nil {
 		return nil, err
 	}
-	return kernelExport{opened.(*export)}, nil
+	connection := &kernelExport{export: opened.(*export)}
+	b.newestConnection.Store(connection)
+	return connection, nil
 }
 
-type kernelExport struct{ *export }
+type kernelExport struct {
+	*export
+	gate replyGate
+}
 
 // GetInfo has the present size, because the kernel's device grows without a new handshake.
-func (e kernelExport) GetInfo() nbd.ExportInfo {
+func (e *kernelExport) GetInfo() nbd.ExportInfo {
 	info := e.export.GetInfo()
 	info.SizeBytes = uint64(e.device.GetSize())
 	return info
@@ -103,13 +112,13 @@ func (e kernelExport) GetInfo() nbd.ExportInfo {
 
 // SubmitRequest answers EIO where an export closes the connection. The kernel assumes nothing about
 // the effect of a failed write, and a device.Device.SetSize in progress needs every reply.
-func (e kernelExport) SubmitRequest(request *nbd.Request) {
+func (e *kernelExport) SubmitRequest(request *nbd.Request) {
 	sendReply := request.OnComplete
 	request.OnComplete = func(request *nbd.Request) {
 		if errors.Is(request.Err, nbd.ErrDisconnected) {
 			request.Err = client.ErrIO
 		}
-		sendReply(request)
+		e.gate.passReply(request, sendReply)
 	}
 	e.export.SubmitRequest(request)
 }

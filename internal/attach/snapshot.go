@@ -42,6 +42,16 @@ func (s *snapshotSource) getSnapshot(ctx context.Context) (*epochvolv1.Snapshot,
 	return snapshot, nodeName, err
 }
 
+// checkVolumeID follows getSnapshot: the caller knew expectedID before that, and no ID returns to a name.
+func (s *snapshotSource) checkVolumeID(ctx context.Context, expectedID string) error {
+	volume, err := s.client.GetVolume(ctx, s.volumeName)
+	if err == nil && volume.GetId() != expectedID {
+		return connect.NewError(connect.CodeNotFound,
+			fmt.Errorf("volume %q has the ID %s, expected %s", s.volumeName, volume.GetId(), expectedID))
+	}
+	return err
+}
+
 // findExport is nbd.Relay.FindExport.
 func (s *snapshotSource) findExport(ctx context.Context) (string, *tls.Config, error) {
 	snapshot, nodeName, err := s.getSnapshot(ctx)

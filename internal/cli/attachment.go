@@ -27,6 +27,7 @@ func newAttachmentCommand(app *application) *cobra.Command {
 		newAttachmentServeCommand(app, directory), newAttachmentAddCommand(app, directory),
 		newAttachmentListCommand(app, directory), newAttachmentRemoveCommand(app, directory),
 		newAttachmentDisconnectCommand(app, directory))
+	command.AddCommand(newAttachmentShutdownCommands()...)
 	return command
 }
 
@@ -66,7 +67,7 @@ func newAttachmentAddCommand(app *application, directory *string) *cobra.Command
 		if command.Flags().Changed("key-file") {
 			status, err = app.addEncryptedDevice(command.Context(), *directory, request, *keyPath)
 		} else {
-			status, err = attach.AddAttachment(command.Context(), *directory, request)
+			status, err = addAttachment(command.Context(), *directory, request)
 		}
 		if err != nil {
 			return err
@@ -103,7 +104,7 @@ func newAttachmentListCommand(app *application, directory *string) *cobra.Comman
 func newAttachmentDisconnectCommand(app *application, directory *string) *cobra.Command {
 	return &cobra.Command{
 		Use: "disconnect NAME", Short: "Close a volume's NBD connections, and keep it attached",
-		Long: "A client that reconnects sees the volume's present size.",
+		Long: "A client that reconnects sees the volume's present size. A device grows by itself, and stays connected.",
 		Args: requireArguments(1),
 		RunE: func(command *cobra.Command, names []string) error {
 			status, err := attach.DisconnectClients(command.Context(), *directory, names[0])

@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochvol/epochvol/internal/attach"
 	"github.com/epochvol/epochvol/internal/blockformat"
+	"github.com/epochvol/epochvol/internal/device"
 )
 
 // readEncryptionKey checks all that it can before the attachment, which may fence another host.
@@ -33,6 +34,9 @@ func (a *application) readEncryptionKey(path string, request attach.AddRequest) 
 	if err == nil {
 		_, err = exec.LookPath("cryptsetup")
 	}
+	if err == nil {
+		_, err = exec.LookPath("dmsetup")
+	}
 	if err != nil {
 		return nil, fmt.Errorf("--key-file %s: %w", path, err)
 	}
@@ -47,24 +51,12 @@ func (a *application) addEncryptedDevice(
 	if err != nil {
 		return attach.Status{}, err
 	}
-	previous, err := attach.FindAttachment(ctx, directory, request.Name)
+	request.IsBlockAligned = true
+	status, err := addAttachment(ctx, directory, request)
 	if err != nil {
 		return attach.Status{}, err
 	}
-	if previous.State == "failed" && previous.Device != "" { // The mapping would keep that device open.
-		if err := blockformat.CloseLUKSWhenUnused(previous.Device); err != nil {
-			return attach.Status{}, err
-		}
-	}
-	status, err := attach.AddAttachment(ctx, directory, request)
-	if err != nil {
-		return attach.Status{}, err
-	}
-	volume := blockformat.Formatter{DevicePath: status.Device, SizeBytes: int64(status.SizeBytes), VolumeID: status.VolumeID}
-	volume.HasData = func(offset, length int64) (bool, error) {
-		return attach.HasData(ctx, directory, status.Name, offset, length)
-	}
-	plaintext, err := volume.OpenLUKS(key, status.IsReadOnly)
+	plaintext, err := openPlaintext(ctx, directory, status, key)
 	if err != nil {
 		_, removalErr := removeAttachment(context.WithoutCancel(ctx), directory, attach.RemoveRequest{Name: request.Name})
 		return attach.Status{}, errors.Join(fmt.Errorf("open %s: %w", request.Name, err), removalErr)
@@ -73,20 +65,23 @@ func (a *application) addEncryptedDevice(
 	return status, nil
 }
 
-// removeAttachment also closes the mapping of --key-file. A forced removal fails the device's I/O first,
-// because the close waits for that.
-func removeAttachment(ctx context.Context, directory string, request attach.RemoveRequest) (attach.Status, error) {
-	status, err := attach.FindAttachment(ctx, directory, request.Name)
-	if err == nil && status.Device != "" && !request.IsForced {
-		if err = blockformat.CloseLUKS(status.Device); err != nil {
-			err = fmt.Errorf("close the mapping of %s: %w; --force fails its I/O", request.Name, err)
-		}
+// openPlaintext touches no other volume, even if a concurrent removal frees the device's number.
+func openPlaintext(
+	ctx context.Context, directory string, status attach.Status, key []byte,
+) (plaintext blockformat.Formatter, err error) {
+	volume := blockformat.Formatter{DevicePath: status.Device, SizeBytes: int64(status.SizeBytes), VolumeID: status.VolumeID}
+	volume.HasData = func(offset, length int64) (bool, error) {
+		return attach.HasData(ctx, directory, status.Name, offset, length)
 	}
-	if err == nil {
-		status, err = attach.RemoveAttachment(ctx, directory, request)
+	added, err := device.FindDevice(status.Device, status.Name)
+	if added != nil {
+		err = added.RunWhileOpen(func() (err error) {
+			plaintext, err = volume.OpenLUKS(key, status.IsReadOnly)
+			return err
+		})
 	}
-	if err == nil && status.Device != "" && request.IsForced {
-		err = blockformat.CloseLUKSWhenUnused(status.Device)
+	if err == nil && plaintext.DevicePath == "" {
+		err = device.ErrDisconnected
 	}
-	return status, err
+	return plaintext, err
 }

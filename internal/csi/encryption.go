@@ -37,7 +37,7 @@ func getEncryptionKey(request *spec.NodePublishVolumeRequest) ([]byte, error) {
 // openPlaintext returns the device that a pod gets. others are the mounts of volume, and key may be nil.
 func openPlaintext(volume blockformat.Formatter, key []byte, others []mount) (blockformat.Formatter, error) {
 	if len(others) == 0 {
-		// An interrupted call can have left a mapping, even one of an incomplete format.
+		// An interrupted call can have left a mapping.
 		if err := blockformat.CloseLUKS(volume.DevicePath); err != nil || key == nil {
 			return volume, err
 		}
@@ -64,9 +64,13 @@ func closeUnusedMappings(volumeName, presentDevicePath string) error {
 		if listed.GetPath() == presentDevicePath {
 			closeMapping = blockformat.CloseLUKS // A deferred removal could hit the mapping of the next pod.
 		}
+		if hasMapping, mappingErr := blockformat.HasMapping(listed.GetPath()); !hasMapping {
+			err = errors.Join(err, mappingErr)
+			continue
+		}
 		mounts, mountErr := listDeviceMounts(listed.GetPath())
 		if mountErr == nil && len(mounts) == 0 {
-			mountErr = closeMapping(listed.GetPath())
+			mountErr = listed.RunWhileOpen(func() error { return closeMapping(listed.GetPath()) })
 		}
 		err = errors.Join(err, mountErr)
 	}

@@ -96,6 +96,22 @@ func (d *Device) IsRemoved() bool {
 	return err == nil && identifier != d.Identity.String()
 }
 
+// RunWhileOpen calls useDevice while the device's path can go to no other device. It does nothing if
+// the device is removed. The open can wait for the server, so that process must not call it.
+func (d *Device) RunWhileOpen(useDevice func() error) error {
+	file, err := os.Open(d.GetPath())
+	if err == nil {
+		defer file.Close()
+	}
+	if d.IsRemoved() {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return useDevice()
+}
+
 // ReadSize returns the size in bytes that the kernel has.
 func (d *Device) ReadSize() (uint64, error) {
 	content, err := os.ReadFile(d.getAttributePath("size"))
@@ -113,15 +129,7 @@ func (d *Device) InitializeQueue(sizeBytes uint64) error {
 	if err := os.WriteFile(d.getAttributePath("queue/io_timeout"), milliseconds, 0); err != nil {
 		return fmt.Errorf("set the request timer of %s: %w", d.GetPath(), err)
 	}
-	return d.SetSize(sizeBytes)
-}
-
-// SetSize requires that the server answers the device's requests until it returns. Linux 6.12 waits
-// for them with a lock that every other command needs, including ReplaceSocket and DisconnectNow.
-func (d *Device) SetSize(sizeBytes uint64) error {
-	attributes := d.createAttributes()
-	attributes.Uint64(attributeSizeBytes, sizeBytes)
-	return d.sendConfiguration("set the size", attributes)
+	return d.sendSize(sizeBytes)
 }
 
 // ReplaceSocket gives the device a socket in place of its closed one. If the driver has not yet
@@ -169,19 +177,20 @@ func (d *Device) DisconnectIfUnused(ctx context.Context) error {
 
 // waitForLastClose opens and closes the device, which is the last close unless another has it open.
 func (d *Device) waitForLastClose(ctx context.Context) error {
-	result := make(chan error, 1)
-	go func() { result <- openAndCloseInChild(d.GetPath()) }()
-	openError := fmt.Errorf("%s is %w", d.GetPath(), ErrOpen)
-	for !d.IsRemoved() {
+	child, err := startChild(openerProgramName, d.GetPath())
+	if err != nil {
+		return fmt.Errorf("open %s: %w", d.GetPath(), err)
+	}
+	for done := child.done; !d.IsRemoved(); {
 		select {
-		case err := <-result:
-			if errors.Is(err, unix.EBUSY) {
-				return openError
-			} else if err != nil {
-				return fmt.Errorf("open %s: %w", d.GetPath(), err)
+		case <-done:
+			// After EBUSY the holder's close is the last. That can be udev, which rereads the partitions.
+			if child.err != nil && !errors.Is(child.err, unix.EBUSY) {
+				return fmt.Errorf("open %s: %w", d.GetPath(), child.err)
 			}
+			done = nil
 		case <-ctx.Done():
-			return openError
+			return fmt.Errorf("%s is %w", d.GetPath(), ErrOpen)
 		case <-time.After(closePollInterval):
 		}
 	}

@@ -51,6 +51,15 @@ func TestErrorNamesEachMissingCapability(t *testing.T) {
 	}
 }
 
+func openAndCloseInChild(path string) error {
+	child, err := startChild(openerProgramName, path)
+	if err != nil {
+		return err
+	}
+	<-child.done
+	return child.err
+}
+
 // A FIFO without a writer blocks an open, like a device without a server.
 func TestBlockedOpenHoldsNoDescriptorOfThisProcess(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "fifo")

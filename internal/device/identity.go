@@ -39,6 +39,19 @@ func parseIdentity(identifier string) (identity Identity, isValid bool) {
 // disconnected device that is still open.
 func ListDevices() (map[uint64]*Device, error) { return listDevicesIn(os.DirFS(sysfsDirectory)) }
 
+// FindDevice returns nil unless path is now a device of the attachment name.
+func FindDevice(path, name string) (*Device, error) {
+	var index uint32
+	if _, err := fmt.Sscanf(path, "/dev/nbd%d", &index); err != nil {
+		return nil, fmt.Errorf("the path is %q, expected /dev/nbdN: %w", path, err)
+	}
+	identifier, err := readIdentifier(os.DirFS(sysfsDirectory), index)
+	if identity, isValid := parseIdentity(identifier); isValid && identity.Name == name {
+		return &Device{Identity: identity, index: index}, nil
+	}
+	return nil, err
+}
+
 func listDevicesIn(sysfs fs.FS) (map[uint64]*Device, error) {
 	entries, err := fs.ReadDir(sysfs, ".")
 	if err != nil {

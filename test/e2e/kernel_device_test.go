@@ -38,7 +38,7 @@ func TestKernelDeviceOnlyPausesAndGrows(t *testing.T) {
 	h.RunScript("resize2fs " + path + "; [ $(df --output=size -BM /mnt | tr -dc 0-9) -gt 700 ]")
 	writer.expectProgress()
 
-	t.Log("The binary is replaced and restarted, and then closes the connection.")
+	t.Log("The binary is replaced and restarted, and then gets a disconnection.")
 	h.RunScript("cp /usr/bin/epochvol /usr/bin/epochvol.new; mv /usr/bin/epochvol.new /usr/bin/epochvol")
 	h.controlService("restart")
 	writer.expectProgress()
@@ -213,20 +213,24 @@ func TestKernelDeviceSurvivesMemoryPressureWithXFSOnLUKS(t *testing.T) {
 		[ "$(for _ in $(seq 96); do echo /run/block; done | xargs cat | md5sum)" = "$(md5sum </mnt/data)" ]`)
 }
 
-// The limit keeps requests pending for seconds, so the kill falls into the change of the size.
+// The limit keeps requests pending for seconds, so the kill falls into the wait for them.
 func TestKernelDeviceSurvivesKillDuringResize(t *testing.T) {
 	c := startCluster(t, "--nodes-per-region", "1")
 	c.createVolume("db", "512MiB", "east")
 	h := c.startGuestHost(guest.Linux612)
 	path := h.addDevice("db")
 	c.runCommand("volume", "update", "db", "--max-iops", "2")
-	h.RunScript("for index in $(seq 16); do dd if=" + path + " of=/dev/null iflag=direct skip=${index}000 2>/dev/null & done")
+	h.RunScript(`for index in $(seq 16); do
+		(until [ -e /run/stop ]; do dd if=` + path + ` of=/dev/null iflag=direct skip=${index}000 count=1 || exit; done
+		echo >>/run/ended) 2>/dev/null & done`)
 	processID := h.RunScript("systemctl show --value -p MainPID epochvol-attach")
 	c.runCommand("volume", "resize", "db", "--size", "640MiB")
-	h.RunScript(fmt.Sprintf("until grep -q freeze_queue /proc/%s/task/*/stack; do sleep 0.1; done; kill -KILL %[1]s", processID))
+	h.RunScript(`until grep -qs freeze_queue $(sed 's|.*|/proc/&/stack|' /sys/fs/cgroup/system.slice/epochvol-attach.service/cgroup.threads)
+		do sleep 0.1; done; epochvol attachment disconnect db; systemctl kill --signal KILL epochvol-attach`)
+	h.RunScript(fmt.Sprintf("timeout 20 sh -c 'while [ -e /proc/%s ]; do sleep 0.2; done'", processID))
 	c.runCommand("volume", "update", "db", "--max-iops", "1000")
-	_, err := h.TryScript(fmt.Sprintf("timeout 20 sh -c 'while [ -e /proc/%s ]; do sleep 0.2; done'", processID))
-	knownissue.ExpectFailure(t, "A host that is killed during a resize hangs the NBD devices of Linux 6.12", err)
+	h.waitForSuccess(fmt.Sprintf("[ $(cat /sys/block/%s/size) = %d ]", filepath.Base(path), 640<<20/512))
+	h.waitForSuccess("touch /run/stop /run/ended; [ $(wc -l </run/ended) = 16 ]")
 }
 
 // Without udev, the removal's open is the first one, and waits for the partition table.

@@ -3260,7 +3260,7 @@
   package: ./internal/attach
   test: TestKernelDeviceKeepsItsSizeWhileOwnerIsSilent
   edits:
-    - file: internal/attach/kernel_client.go
+    - file: internal/attach/kernel_growth.go
       old: "err := waitUntilOwnerAnswers(ctx, k.proxy.Device)"
       new: "err := ctx.Err()"
 - name: device-ignores-discarded-socket
@@ -4313,17 +4313,81 @@
   package: ./internal/csi
   test: TestOnlyBlankDeviceIsFormatted
   edits:
-    - file: internal/blockformat/formatter.go
-      old: "if err != nil || !isBlank && !hasMarker {"
-      new: "if err != nil || false && !isBlank && !hasMarker {"
+    - file: internal/blockformat/content.go
+      old: "if start >= end {"
+      new: "if start >= end || start == 0 {"
 - name: format-ignores-allocation
   rule: A device with an allocated block between its ends is not formatted
   package: ./internal/csi
   test: TestOnlyBlankDeviceIsFormatted
   edits:
+    - file: internal/blockformat/content.go
+      old: "if start > 0 {"
+      new: "if start > 0 {\nif d.SizeBytes > 0 {\nreturn nil\n}"
+- name: marker-permits-any-format
+  rule: A marker permits a second mkfs only if no other sector has data
+  package: ./internal/csi
+  test: TestFilesystemThatWasUsedWithItsMarkerIsKept
+  edits:
     - file: internal/blockformat/formatter.go
-      old: "err != nil || hasData {"
-      new: "err != nil || false && hasData {"
+      old: "if isZero(expected[index:end]) &&"
+      new: "if false && isZero(expected[index:end]) &&"
+- name: luks-marker-permits-any-format
+  rule: A marker permits a second LUKS header only over the blocks of the first
+  package: ./internal/blockformat
+  test: TestLUKSHeaderIsReplacedOnlyWhileUnusableAndAlone
+  edits:
+    - file: internal/blockformat/luks_header.go
+      old: "return offset < luksUsedBytes &&"
+      new: "return offset >= luksUsedBytes ||"
+- name: device-takes-partition-link
+  rule: A device is refused if its link can be that of another's partition
+  package: ./internal/attach
+  test: TestDeviceNameThatIsAPartitionsLinkIsRefused
+  edits:
+    - file: internal/attach/host_links.go
+      old: " || isPartitionLink(otherName, name)"
+      new: ""
+- name: device-grows-with-pending-requests
+  rule: A change of the size waits only for the withheld reply
+  package: ./internal/attach
+  test: TestChangeOfSizeWaitsOnlyForWithheldReply
+  edits:
+    - file: internal/attach/kernel_growth.go
+      old: "idleCount = -1"
+      new: "_ = idleCount"
+- name: device-grows-without-connection
+  rule: A kernel device grows only on an open connection
+  package: ./internal/attach
+  test: TestKernelDeviceKeepsItsSizeAfterItsConnectionHasClosed
+  edits:
+    - file: internal/attach/kernel_growth.go
+      old: " || isClosed(connection.closed)"
+      new: ""
+- name: disconnection-closes-device
+  rule: A disconnection leaves a kernel device's connection open
+  package: ./internal/attach
+  test: TestDisconnectionLeavesKernelDeviceConnected
+  edits:
+    - file: internal/attach/host.go
+      old: "if !e.IsDevice { // A device grows"
+      new: "if true { // A device grows"
+- name: snapshot-ignores-volume-id
+  rule: A host refuses the snapshot of a later volume
+  package: ./internal/attach
+  test: TestSnapshotOfLaterVolumeIsRefused
+  edits:
+    - file: internal/attach/snapshot.go
+      old: "err == nil && volume.GetId() != expectedID"
+      new: "false && volume.GetId() != expectedID"
+- name: removal-forgets-release
+  rule: A host keeps an attachment until a controller has answered its release
+  package: ./internal/attach
+  test: TestReleaseIsRepeatedUntilControllerAnswers
+  edits:
+    - file: internal/attach/host.go
+      old: "if isClusterUnreachable(releaseError) {"
+      new: "if false {"
 - name: partial-volume-admits-clients
   rule: Only the copying client can use a volume whose restore is incomplete
   package: ./test/e2e

@@ -1,0 +1,77 @@
+package e2e_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"github.com/epochvol/epochvol/test/guest"
+)
+
+func TestRemovalClosesExactlyItsOwnMapping(t *testing.T) {
+	const addCommand = "epochvol attachment add db --device --key-file /run/key"
+	c := startCluster(t, "--nodes-per-region", "1")
+	for _, name := range []string{"db", "old", "db-part1"} {
+		c.createVolume(name, "32MiB", "east")
+	}
+	h := c.startGuestHost(guest.Linux61)
+	path := h.RunScript("head -c 32 /dev/urandom >/run/key; " + addCommand + "; udevadm settle")
+	h.RunScript("echo committed | dd of=" + path + " conv=fsync")
+	expectContent := func() {
+		t.Helper()
+		h.expectOutput("dd if="+path+" bs=4096 count=1 iflag=direct status=none | head -n 1", "committed")
+	}
+
+	t.Log("A volume cannot take the link of another's partition.")
+	h.expectError("epochvol attachment add db-part1 --device", "the link of a partition")
+
+	t.Log("A refused removal leaves the mapping open.")
+	h.expectError("epochvol attachment remove db </dev/disk/by-id/epochvol-db", "mounted or open")
+	expectContent()
+	h.RunScript("cryptsetup resize " + path + "; udevadm settle; epochvol attachment remove db")
+
+	t.Log("A delayed removal leaves the mapping of the device's next volume open. That volume has an unaligned size.")
+	c.runCommand("volume", "resize", "db", "--size", "40MB")
+	oldName := filepath.Base(h.addDevice("old"))
+	h.RunScript(fmt.Sprintf(`epochvol attachment remove old --force >/dev/console 2>&1 & echo $! >/run/removal
+		while [ -e /sys/block/%s/backend ]; do sleep 0.01; done; kill -STOP $! || true`, oldName))
+	path = h.RunScript(addCommand)
+	h.RunScript("kill -CONT $(cat /run/removal) || true; while [ -e /proc/$(cat /run/removal) ]; do sleep 0.2; done")
+	expectContent()
+
+	t.Log("A removal waits for a holder that closes the device soon.")
+	h.RunScript(fmt.Sprintf(`device=%s; mkfs.ext4 -q $device; mount $device /mnt; udevadm settle
+		process_id=$(systemctl show --value -p MainPID epochvol-attach)
+		get_child_faults() { cut -d ' ' -f 11 /proc/$process_id/stat; }; before=$(get_child_faults)
+		epochvol attachment remove old & until [ $(get_child_faults) != $before ]; do sleep 0.05; done
+		umount /mnt; wait $!`, h.addDevice("old")))
+
+	t.Log("A forced removal needs no controller to close the mapping, and the host completes the release.")
+	controllerNames := []string{"east-controller", "west-controller", "north-controller"}
+	c.runLocal("kill", controllerNames...)
+	h.expectError("epochvol attachment remove db --force", "repeats its release")
+	h.waitForSuccess(`[ "$(dmsetup table)" = "No devices found" ]`)
+	c.runLocal("start", controllerNames...)
+	c.waitForVolume("db", "is released", func(v *volume) bool { return len(v.GetAttachments()) == 0 })
+}
+
+// systemd unmounts these filesystems after epochvol-attach has stopped, since they lack the option _netdev.
+func TestRebootWritesDirtyPagesOfPlainMounts(t *testing.T) {
+	c := startCluster(t, "--nodes-per-region", "1")
+	c.createVolume("db", "64MiB", "east")
+	c.createVolume("busy", "64MiB", "east")
+	h := c.startGuestHost(guest.Linux61)
+	h.RunScript(`systemctl enable epochvol-attach
+		for name in db busy; do
+			device=$(epochvol attachment add $name --device); mkfs.ext4 -q $device
+			mkdir -p /srv/$name; mount $device /srv/$name; echo unsynced >/srv/$name/file
+		done
+		printf '[Service]\nRemainAfterExit=yes\nExecStop=/bin/sh -c "sleep 3; echo stopped >>/srv/db/file"' >/run/systemd/system/db.service
+		printf '[Unit]\nDefaultDependencies=no\n[Service]\nWorkingDirectory=/srv/busy\nExecStart=/bin/sleep 1000' >/run/systemd/system/busy.service
+		systemctl start db busy`)
+	h.RebootSystem()
+	h.waitForSuccess("[ -e /dev/disk/by-id/epochvol-db ] && [ -e /dev/disk/by-id/epochvol-busy ]")
+	h.expectOutput(`dumpe2fs -h /dev/disk/by-id/epochvol-db 2>/dev/null | grep -c needs_recovery || true
+		for name in db busy; do mount /dev/disk/by-id/epochvol-$name /srv/$name; cat /srv/$name/file; done`,
+		"0\nunsynced\nstopped\nunsynced")
+}
