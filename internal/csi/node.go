@@ -116,7 +116,7 @@ func isReadOnlyRequest(request *spec.NodePublishVolumeRequest) bool {
 }
 
 func (n *Node) mountVolume(ctx context.Context, handle Handle, request *spec.NodePublishVolumeRequest, key []byte) error {
-	attachment, err := n.attachVolume(ctx, handle)
+	attachment, err := n.attachVolume(ctx, handle, key != nil)
 	if err != nil {
 		return err
 	}

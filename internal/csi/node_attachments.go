@@ -61,13 +61,13 @@ func checkServing(attachment attach.Status, handle Handle) error {
 
 // attachVolume waits while another host holds the volume. It fences only a former machine with this
 // node's name.
-func (n *Node) attachVolume(ctx context.Context, handle Handle) (attachment attach.Status, err error) {
+func (n *Node) attachVolume(ctx context.Context, handle Handle, isEncrypted bool) (attachment attach.Status, err error) {
 	err = retryOperation(ctx, func() (err error) {
 		attachment, err = n.getAttachment(ctx, handle.Name)
 		if err == nil && (attachment.Name == "" || attachment.State == stateFailed) {
 			attachment, err = attach.AddAttachment(ctx, n.attachmentDirectory, attach.AddRequest{
-				Target: attach.Target{Name: handle.Name, IsDevice: true}, Host: GetHostName(n.name), VolumeID: handle.ID,
-				IsHostUnique: true,
+				Target: attach.Target{Name: handle.Name, IsDevice: true, IsBlockAligned: isEncrypted},
+				Host:   GetHostName(n.name), VolumeID: handle.ID, IsHostUnique: true,
 			})
 		}
 		if err != nil {
