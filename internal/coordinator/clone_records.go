@@ -107,9 +107,12 @@ func (c *Coordinator) describeCloneBase(source *cloneSource) *wire.PendingClone 
 	clone := &wire.PendingClone{
 		SourceGroupId: from.Id, SourceEpoch: from.Epoch, SourceVersion: from.Version,
 		SnapshotId: source.snapshot.GetId(), SnapshotSequence: source.snapshot.GetSequence(),
+		RepairNode: from.Owner.Node, RepairEpoch: from.Epoch,
 	}
+	// A follower that has failed to supply a good copy of a block does not list it as damaged.
+	isDamaged := source.group.status.GetDamage() != nil
 	for _, follower := range from.Followers {
-		if from.ReferenceCopy != nil || c.needsComparison(from, follower) {
+		if isDamaged || from.ReferenceCopy != nil || c.needsComparison(from, follower) {
 			clone.ExcludedNodes = append(clone.ExcludedNodes, follower.Member.Node)
 		}
 	}

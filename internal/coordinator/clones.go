@@ -25,10 +25,30 @@ func (c *Coordinator) planClone(g *group, status *wire.GroupStatus, edit *record
 		c.areCloneReplicasReady(g.record, status, p.now) {
 		edit.editRecord().PendingClone = nil
 	}
+	if edit.record.PendingClone != nil {
+		c.planCloneRepair(g, status, edit)
+	}
 	for edit.record.PendingClone == nil && edit.record.SpreadStep != wire.SpreadStep_SPREAD_STEP_NONE {
 		if !p.advanceSpreadStep(edit) {
 			break
 		}
+	}
+}
+
+// planCloneRepair lets the replicas of a pending clone follow the owner of its source.
+func (c *Coordinator) planCloneRepair(g *group, status *wire.GroupStatus, edit *recordEdit) {
+	clone := edit.record.PendingClone
+	var source *wire.GroupRecord
+	if sourceGroup := c.groups[clone.SourceGroupId]; sourceGroup != nil {
+		source = sourceGroup.record
+	}
+	if node, epoch := source.GetOwner().GetNode(), source.GetEpoch(); node != clone.RepairNode || epoch != clone.RepairEpoch {
+		clone = edit.editRecord().PendingClone
+		clone.RepairNode, clone.RepairEpoch = node, epoch
+	}
+	if status.Damage != nil && source != nil {
+		g.blockedReason = joinReasons("the clone has a corrupt block, and waits until each replica of volume "+
+			source.Volumes[0].Name+" has been asked for a good copy. Start their nodes", g.blockedReason)
 	}
 }
 

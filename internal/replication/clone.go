@@ -27,6 +27,9 @@ func (g *group) attachBase() bool {
 	if !source.holdsCloneBase(clone) || g.isSealed() || g.transfer.IsFetching() {
 		return false
 	}
+	if !g.isRecordedOwner() && source.transfer.GetDamage() != nil {
+		return false // A backfill reads and repairs each block. A base would inherit the placeholders unlisted.
+	}
 	if source.owner == nil && !source.isSealed() {
 		source.raiseHorizon(sequence) // A recorded snapshot is confirmed.
 	}
@@ -60,8 +63,12 @@ func (g *group) needsBase() bool {
 	if record.GetPendingClone() == nil || g.metadata.OptionalCopy != nil {
 		return false
 	}
-	isOwner := record.Owner.Node == g.engine.options.NodeName && record.Owner.StoreId == g.engine.identity.StoreId
-	return (isOwner || g.holdsRemoteCopy() || g.holdsMirrorCopy()) && g.getCompleteEnd() < store.BaseSequence
+	return (g.isRecordedOwner() || g.holdsRemoteCopy() || g.holdsMirrorCopy()) && g.getCompleteEnd() < store.BaseSequence
+}
+
+func (g *group) isRecordedOwner() bool {
+	owner := g.metadata.Record.Owner
+	return owner.Node == g.engine.options.NodeName && owner.StoreId == g.engine.identity.StoreId
 }
 
 // holdsCloneBase reports whether the replica, which may be nil, has every block of the snapshot of

@@ -38,6 +38,9 @@ const (
 	SourceOperation_SOURCE_OPERATION_UNPIN SourceOperation = 4
 	// The lost writes after `after` of the report whose new epoch is `through`.
 	SourceOperation_SOURCE_OPERATION_ARCHIVE SourceOperation = 5
+	// The cursor's block in the state at sequence `through`, after a repair if necessary. None if no replica of the
+	// group has a good copy, and an error while one that may have it does not answer.
+	SourceOperation_SOURCE_OPERATION_SNAPSHOT_BLOCK SourceOperation = 8
 )
 
 // Enum value maps for SourceOperation.
@@ -49,14 +52,16 @@ var (
 		3: "SOURCE_OPERATION_BLOCK",
 		4: "SOURCE_OPERATION_UNPIN",
 		5: "SOURCE_OPERATION_ARCHIVE",
+		8: "SOURCE_OPERATION_SNAPSHOT_BLOCK",
 	}
 	SourceOperation_value = map[string]int32{
-		"SOURCE_OPERATION_SCAN":    0,
-		"SOURCE_OPERATION_RECORDS": 1,
-		"SOURCE_OPERATION_DIGEST":  2,
-		"SOURCE_OPERATION_BLOCK":   3,
-		"SOURCE_OPERATION_UNPIN":   4,
-		"SOURCE_OPERATION_ARCHIVE": 5,
+		"SOURCE_OPERATION_SCAN":           0,
+		"SOURCE_OPERATION_RECORDS":        1,
+		"SOURCE_OPERATION_DIGEST":         2,
+		"SOURCE_OPERATION_BLOCK":          3,
+		"SOURCE_OPERATION_UNPIN":          4,
+		"SOURCE_OPERATION_ARCHIVE":        5,
+		"SOURCE_OPERATION_SNAPSHOT_BLOCK": 8,
 	}
 )
 
@@ -3058,14 +3063,15 @@ const file_peer_proto_rawDesc = "" +
 	"\x11fetch_nanoseconds\x18\x06 \x01(\x03R\x10fetchNanoseconds\"Y\n" +
 	"\x0eFinalReplyMark\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12,\n" +
-	"\x04mark\x18\x02 \x01(\v2\x18.epochvol.wire.ReplyMarkR\x04mark*\xc9\x01\n" +
+	"\x04mark\x18\x02 \x01(\v2\x18.epochvol.wire.ReplyMarkR\x04mark*\xee\x01\n" +
 	"\x0fSourceOperation\x12\x19\n" +
 	"\x15SOURCE_OPERATION_SCAN\x10\x00\x12\x1c\n" +
 	"\x18SOURCE_OPERATION_RECORDS\x10\x01\x12\x1b\n" +
 	"\x17SOURCE_OPERATION_DIGEST\x10\x02\x12\x1a\n" +
 	"\x16SOURCE_OPERATION_BLOCK\x10\x03\x12\x1a\n" +
 	"\x16SOURCE_OPERATION_UNPIN\x10\x04\x12\x1c\n" +
-	"\x18SOURCE_OPERATION_ARCHIVE\x10\x05\"\x04\b\x06\x10\x06\"\x04\b\a\x10\aB,Z*github.com/epochvol/epochvol/internal/wireb\x06proto3"
+	"\x18SOURCE_OPERATION_ARCHIVE\x10\x05\x12#\n" +
+	"\x1fSOURCE_OPERATION_SNAPSHOT_BLOCK\x10\b\"\x04\b\x06\x10\x06\"\x04\b\a\x10\aB,Z*github.com/epochvol/epochvol/internal/wireb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once

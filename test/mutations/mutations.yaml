@@ -4783,3 +4783,33 @@
     - file: internal/coordinator/poll.go
       old: "request.LateRegions = n.region.listLateRegions(now)"
       new: ""
+
+# A clone is never trusted more than its source.
+- name: clone-ignores-source-for-repair
+  rule: A pending clone asks its source for a block that it cannot repair
+  test: TestCloneRepairsABlockFromItsSourcesStandby
+  edits:
+    - file: internal/replication/transfer/repair.go
+      old: 'clone.GetRepairNode() != "" {'
+      new: 'clone.GetRepairNode() == "none" {'
+- name: pending-clone-sends-placeholder
+  rule: A pending clone sends no placeholder while a replica may have the block
+  test: TestCloneWaitsForTheAbsentCopyOfACorruptBlock
+  edits:
+    - file: internal/replication/transfer/repair.go
+      old: "g.getRecord().GetPendingClone() != nil || !g.repairWait"
+      new: "!g.repairWait"
+- name: clone-repair-keeps-first-epoch
+  rule: The repair of a pending clone follows the owner of its source
+  test: TestCloneRepairFollowsTheSourcesNewOwner
+  edits:
+    - file: internal/coordinator/clones.go
+      old: "node != clone.RepairNode || epoch != clone.RepairEpoch {"
+      new: "false {"
+- name: damaged-source-is-a-base
+  rule: No follower attaches a base from a source with known damage
+  test: TestCloneOfDamagedSourceWaitsForTheAbsentMirror
+  edits:
+    - file: internal/coordinator/clone_records.go
+      old: "isDamaged := source.group.status.GetDamage() != nil"
+      new: "isDamaged := false"

@@ -50,9 +50,13 @@ func (g *Group) RetryAfterRepair(task *eventloop.Task, read func() error, err er
 // ReadForCopy is readWithRepair for data that goes to another replica. A block without a good copy must not
 // stop the group, so read succeeds with a placeholder for it. This replica keeps its own bytes, which may
 // become readable again. While a replica that may have a copy does not answer, it fails for up to repairTimeout.
+// A pending clone has no client that a placeholder would help, so it fails for as long as that lasts.
 func (g *Group) ReadForCopy(task *eventloop.Task, read func() error) error {
 	mayHaveCopy, err := g.readWithRepair(task, read)
-	if store.ListCorruptions(err) == nil || mayHaveCopy && !g.repairWait.noteFailure(g.manager.getTime()) {
+	if store.ListCorruptions(err) == nil {
+		return err
+	}
+	if mayHaveCopy && (g.getRecord().GetPendingClone() != nil || !g.repairWait.noteFailure(g.manager.getTime())) {
 		return err
 	}
 	return nil
@@ -90,7 +94,8 @@ func (g *Group) RepairBlock(task *eventloop.Task, corruption *store.CorruptionEr
 	return errs
 }
 
-// fetchGoodCopy stores the first good copy that one of nodes returns. answeredNodes have none.
+// fetchGoodCopy stores the first good copy that one of nodes returns, or else the source of a pending clone.
+// answeredNodes have none.
 func (g *Group) fetchGoodCopy(
 	task *eventloop.Task, corruption *store.CorruptionError, nodes []string,
 ) (isRepaired bool, answeredNodes []string, errs error) {
@@ -107,15 +112,34 @@ func (g *Group) fetchGoodCopy(
 		switch {
 		case err != nil:
 			errs = errors.Join(errs, err)
-		case len(result.DecodedVersions) == 1 && slices.Equal(result.DecodedVersions[0].Checksums, []uint32{corruption.Checksum}):
-			m.store.RepairBlock(g.id, result.DecodedVersions[0])
-			m.node.AwaitDurable(task)
-			m.metrics.RepairedBlockCount++
-			m.options.Logger.Warn("repaired a corrupt block", "corruption", corruption.Error(), "source", node)
+		case g.storeGoodCopy(task, corruption, result.DecodedVersions, node):
 			return true, answeredNodes, nil
 		default:
 			answeredNodes = append(answeredNodes, node)
 		}
 	}
+	if clone := g.getRecord().GetPendingClone(); clone.GetRepairNode() != "" {
+		versions, err := g.requestSourceBlock(task, clone, getAddress(corruption))
+		if err == nil && g.storeGoodCopy(task, corruption, versions, clone.RepairNode) {
+			return true, answeredNodes, nil
+		}
+		errs = errors.Join(errs, err)
+	}
 	return false, answeredNodes, errs
+}
+
+// storeGoodCopy reports whether versions, which node has returned, is the data of the corrupt block.
+func (g *Group) storeGoodCopy(
+	task *eventloop.Task, corruption *store.CorruptionError, versions []store.Version, node string,
+) bool {
+	if len(versions) != 1 || !slices.Equal(versions[0].Checksums, []uint32{corruption.Checksum}) {
+		return false
+	}
+	m, version := g.manager, versions[0]
+	version.Sequence = corruption.Sequence
+	m.store.RepairBlock(g.id, version)
+	m.node.AwaitDurable(task)
+	m.metrics.RepairedBlockCount++
+	m.options.Logger.Warn("repaired a corrupt block", "corruption", corruption.Error(), "source", node)
+	return true
 }

@@ -188,7 +188,7 @@ func (g *Group) awaitReply(task *eventloop.Task, node string, request *wire.Sour
 		}
 		call.hedge, call.startTime, call.maxBytes = hedge, g.manager.getTime(), request.MaxBytes
 	}
-	request.RequestNumber, request.GroupId = call.number, uint64(g.id)
+	request.RequestNumber, request.GroupId = call.number, cmp.Or(request.GroupId, uint64(g.id))
 	request.Epoch = cmp.Or(request.Epoch, uint64(g.getEpoch()))
 	task.AwaitCallback(func(wake func()) {
 		call.wake = wake

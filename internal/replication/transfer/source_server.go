@@ -79,6 +79,8 @@ func (m *Manager) readSource(task *eventloop.Task, reader *Source, request *wire
 		g.releaseDigestPin(task, span.End)
 	case wire.SourceOperation_SOURCE_OPERATION_BLOCK:
 		result.DecodedVersions, err = g.readVersion(task, cursor, span.End)
+	case wire.SourceOperation_SOURCE_OPERATION_SNAPSHOT_BLOCK:
+		result.DecodedVersions, err = g.readSnapshotBlock(task, cursor, span.End)
 	default:
 		err = fmt.Errorf("unknown operation %d", request.Operation)
 	}
