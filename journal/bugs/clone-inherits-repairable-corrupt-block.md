@@ -21,4 +21,4 @@ A served clone does not ask its source. It loses a block only if its own copies 
 
 **Cost.** None without corruption. With it, the clone waits for an absent replica, or for a copy across the WAN. A node of 77829a80 refuses the request, so the clone waits for its upgrade.
 
-**Tests.** `TestCloneRepairsABlockFromItsSourcesStandby`, and the four other scenarios of `clone_repair_test.go`.
+**Tests.** `TestCloneRepairsABlockFromItsSourcesStandby`, and the five other scenarios of `clone_repair_test.go`.

@@ -58,7 +58,7 @@ func TestCloneWaitsForTheAbsentCopyOfACorruptBlock(t *testing.T) {
 	})
 }
 
-func TestCloneRepairFollowsTheSourcesNewOwner(t *testing.T) {
+func TestCloneRepairSurvivesARestartOfTheOwner(t *testing.T) {
 	runScenario(t, 2, time.Minute, func(c *scenario) {
 		c.corruptHomeCopies()
 		c.standby.killProcess()
@@ -67,6 +67,19 @@ func TestCloneRepairFollowsTheSourcesNewOwner(t *testing.T) {
 		c.requireClonePendingFor(clone, 5*time.Second)
 		c.restartNode(c.findNode(c.group.record.Owner.Node))
 		c.requireSuccess(c.readClonedVictim(clone))
+	})
+}
+
+func TestCloneStopsWaitingForADeletedSource(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		c.corruptHomeCopies()
+		c.stopNode(c.standby)
+		clone := c.startCloneWithStandbyIn(west)
+		c.requireClonePendingFor(clone, 5*time.Second)
+		c.deleteVolume("first")
+		if err := c.readClonedVictim(clone); store.ListCorruptions(err) == nil {
+			c.reportFailure("the read of the lost block returned %v, expected a corruption error", err)
+		}
 	})
 }
 
