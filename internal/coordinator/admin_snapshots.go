@@ -185,7 +185,7 @@ func (c *Coordinator) UpdateDrill(task *eventloop.Task, request *epochvolv1.Upda
 		// The floor may be too old to show this. A failover would promote the witness.
 		return nil, createIncompleteReplicaError(standby)
 	}
-	hasConfirmedWrites := max(g.floor, status.GetConfirmed()) > 0
+	hadConfirmedWrites := max(g.floor, status.GetConfirmed()) > 0
 	if isOpening && !task.WaitUntil(&c.stateChanged, pollTimeout, hasRecord) {
 		return nil, createError(connect.CodeUnavailable, "the standby of %s does not have the group's record yet", request.Target)
 	}
@@ -199,20 +199,18 @@ func (c *Coordinator) UpdateDrill(task *eventloop.Task, request *epochvolv1.Upda
 			ownerReply, _ = c.callNode(task, owner, &wire.NodeRequest{Kind: &wire.NodeRequest_Synchronize{Synchronize: &wire.SynchronizeRequest{GroupIds: []uint64{record.Id}}}}, pollTimeout)
 		}
 	})
-	// The cached status can precede the first confirmation, and the loss is counted from this reply.
-	for _, status := range ownerReply.GetStatus().GetGroups() {
-		hasConfirmedWrites = hasConfirmedWrites || status.Confirmed > 0
-	}
 	switch {
 	case reply.GetError() != "":
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	case err != nil:
 		return nil, connect.NewError(connect.CodeUnavailable, err)
-	case isOpening && hasConfirmedWrites && reply.Drill.GetSequence() == 0:
-		// The standby may lag behind the witness, but an empty one is no copy. The drill expires if this call fails.
-		closing := &wire.DrillRequest{GroupId: record.Id, DrillId: request.DrillId}
-		_, _ = c.callNode(task, standby, &wire.NodeRequest{Kind: &wire.NodeRequest_Drill{Drill: closing}}, pollTimeout)
-		return nil, createIncompleteReplicaError(standby)
+	case isOpening && reply.Drill.GetSequence() == 0:
+		if err := c.checkEmptyDrill(task, record, standby, hadConfirmedWrites, ownerReply.GetStatus().GetGroups()); err != nil {
+			// The drill expires if this call fails.
+			closing := &wire.DrillRequest{GroupId: record.Id, DrillId: request.DrillId}
+			_, _ = c.callNode(task, standby, &wire.NodeRequest{Kind: &wire.NodeRequest_Drill{Drill: closing}}, pollTimeout)
+			return nil, err
+		}
 	}
 	response := &epochvolv1.UpdateDrillResponse{
 		Uris: map[string]string{}, Group: record.Name, Node: standby.record.Name, Region: standby.region.name,

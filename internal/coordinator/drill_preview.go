@@ -1,6 +1,10 @@
 package coordinator
 
 import (
+	"slices"
+
+	"connectrpc.com/connect"
+
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -18,6 +22,34 @@ func (c *Coordinator) previewFollower(task *eventloop.Task, record *wire.GroupRe
 		return nil
 	}
 	return &sealedReplica{member: member, SealResult: results[0]}
+}
+
+// checkEmptyDrill fails unless a failover would leave an empty group too. The standby may lag behind
+// the witness, but an empty one is no copy. statuses is the owner's answer to the drill's request, if any.
+func (c *Coordinator) checkEmptyDrill(
+	task *eventloop.Task, record *wire.GroupRecord, standby *node, hadConfirmedWrites bool, statuses []*wire.GroupStatus,
+) error {
+	if hadConfirmedWrites || slices.ContainsFunc(statuses, func(status *wire.GroupStatus) bool { return status.Confirmed > 0 }) {
+		return createIncompleteReplicaError(standby)
+	}
+	if slices.ContainsFunc(statuses, (*wire.GroupStatus).GetIsServing) {
+		return nil
+	}
+	// Without the owner, only the other followers know what they have confirmed.
+	for _, role := range []wire.Role{wire.Role_ROLE_WITNESS, wire.Role_ROLE_SPARE} {
+		follower := record.FindCountedFollower(role)
+		if follower == nil {
+			continue
+		}
+		switch replica := c.previewFollower(task, record, role); {
+		case replica == nil:
+			return createError(connect.CodeUnavailable, "the replica on node %s is empty, and neither the owner nor node %s "+
+				"has said whether the volume is", standby.record.Name, follower.Member.Node)
+		case replica.getEnd() > 0:
+			return createIncompleteReplicaError(standby)
+		}
+	}
+	return nil
 }
 
 // countLostWrites returns how many of the writes that the owner had acknowledged at status a failover

@@ -10,6 +10,6 @@
 
 **Cost.** With intact links, 1% packet loss and a witness nearer than the standby, 2 of 30 drills right after a first synchronous flush were refused.
 
-**Limit.** If the owner fails before it has reported any confirmation, the drill still opens at sequence 0. Its loss is then unknown, not 0.
+An owner that fails before it has reported any confirmation needed [a further fix](drill-opens-at-sequence-zero.md).
 
 **Test.** `TestDrillRefusesEmptyStandbyRightAfterFirstConfirmation` fails without the fix. On real processes, the finder had 24 of 24 wrong answers, and its script now gets 24 refusals.
