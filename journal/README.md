@@ -65,6 +65,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Scrubs and verifications of large stores](scrub-and-verification.md)
 - [Who gets the space of a filling node](capacity.md)
 - [One allocator for a node's space](space-allocator.md)
+- [When a node may discard a copy](node-discards.md)
 - [Transient bytes, and logs that are stored twice](transient-space.md)
 - [Whose writes a filling node refuses](growth-order.md)
 - [A commit with one round of syncs](frame-copy.md)

@@ -76,11 +76,15 @@ func (a *Allocator) GetWritableBytes(class Class) uint64 {
 }
 
 // GetExcessBytes returns how much of its further copies the node should evict. They give way to all
-// other data and reservations.
-func (a *Allocator) GetExcessBytes() uint64 {
-	usage := a.getUsage()
-	takenBytes := usage.LiveBytes + a.SumReservedBytes(ClassFurtherCopy+1)
-	return takenBytes - min(takenBytes, EvictionLimit.GetBytes(usage.UsableBytes))
+// other data and reservations. settledBytes are the live bytes without those that are about to be freed.
+func (a *Allocator) GetExcessBytes(settledBytes uint64) uint64 {
+	takenBytes := settledBytes + a.SumReservedBytes(ClassFurtherCopy+1)
+	return takenBytes - min(takenBytes, EvictionLimit.GetBytes(a.getUsage().UsableBytes))
+}
+
+// NeedsExactUsage reports whether the overwritten blocks among liveBytes could decide on a copy.
+func (a *Allocator) NeedsExactUsage(liveBytes uint64) bool {
+	return liveBytes+a.SumReservedBytes(ClassFurtherCopy+1) > ExactUsageLimit.GetBytes(a.getUsage().UsableBytes)
 }
 
 // GetRemainingBytes returns what the copy has yet to fill.

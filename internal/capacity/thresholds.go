@@ -14,8 +14,9 @@ const Usable Percent = 85
 const (
 	// PlacementLimit is the fill up to which a node takes any new replica.
 	PlacementLimit Percent = 70
-	// RestartLimit replaces FurtherCopyLimit on a node that has recently dropped a mirror's copy.
-	RestartLimit = EvictionLimit - levelStep
+	// ExactUsageLimit is the fill above which a node frees overwritten blocks without delay, so that
+	// they neither evict a copy nor keep one from starting.
+	ExactUsageLimit = FurtherCopyLimit - evictionMargin
 	// FurtherCopyLimit is the fill that a mirror's copy or a second remote copy may be planned to reach.
 	// It is 72% of the capacity, so it covers a store that is 70% full.
 	FurtherCopyLimit Percent = 85
@@ -66,14 +67,6 @@ func (p Percent) GetBytes(totalBytes uint64) uint64 { return totalBytes / 100 * 
 
 // GetFraction returns p as a part of 1.
 func (p Percent) GetFraction() float64 { return float64(p) / 100 }
-
-// GetMirrorCopyLimit returns the fill that a mirror's full copy may be planned to reach.
-func GetMirrorCopyLimit(hasEvictedCopy bool) Percent {
-	if hasEvictedCopy {
-		return RestartLimit
-	}
-	return FurtherCopyLimit
-}
 
 // GetPlacementLimit returns the fill up to which a node has room, given the mean fill of its region.
 // Both are parts of 1.

@@ -16,7 +16,7 @@ func TestThresholdsAscend(t *testing.T) {
 	}{
 		{"PlacementLimit", PlacementLimit},
 		{"PlacementLimit+RebalancingMargin", PlacementLimit + RebalancingMargin},
-		{"RestartLimit", RestartLimit},
+		{"ExactUsageLimit", ExactUsageLimit},
 		{"FurtherCopyLimit", FurtherCopyLimit},
 		{"WarningAlert", WarningAlert},
 		{"EvictionLimit", EvictionLimit},

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -60,6 +61,31 @@ func (c *Coordinator) isBetterCandidate(r *recovery, replica, other *sealedRepli
 		return order > 0
 	}
 	return replica.getCompleteEnd() > other.getCompleteEnd()
+}
+
+// replaceInvalidCandidate promotes a source of the fork instead of a candidate that cannot reach it.
+// Emptying that candidate first would destroy ranges that a recovery with more replicas could use.
+func (c *Coordinator) replaceInvalidCandidate(r *recovery) error {
+	fork, invalid := r.choice.fork, r.candidate
+	if invalid.canReachFork(fork) {
+		return nil
+	}
+	isRemote := func(replica *sealedReplica) bool { return replica.member.Region != r.record.Owner.Region }
+	r.candidate = nil
+	for _, replica := range r.replicas {
+		canOwn := isRemote(replica) || replica.member.Node == r.record.Owner.Node || replica == r.findMirror()
+		switch {
+		case !canOwn || replica.isUnreadable || !replica.canReachFork(fork):
+		case r.candidate == nil, isRemote(replica) && !isRemote(r.candidate),
+			isRemote(replica) == isRemote(r.candidate) && c.isBetterCandidate(r, replica, r.candidate):
+			r.candidate = replica
+		}
+	}
+	if r.candidate == nil {
+		return &blockedError{fmt.Sprintf("recovery waits, because node %s has overwritten the state at sequence %d, "+
+			"and no other reachable replica can own the group", invalid.member.Node, fork)}
+	}
+	return nil
 }
 
 // getMaxFill lets a candidate take the space of its node's own volumes only after its first refusal, and so after the others'.

@@ -51,7 +51,7 @@ func (v *clusterView) GetNode(name string) reconciler.Node {
 		IsCopyPaused:        n.status.GetIsFirstCopyPaused(),
 		IsEvictingWitnesses: n.isEvictingWitnessCopies(),
 		CanEvictWitnessCopy: v.now >= n.nextWitnessEvictionTime,
-		IsEvictingMirrors:   n.status.GetLiveBytes() > capacity.EvictionLimit.GetBytes(n.status.GetCapacityBytes()),
+		IsEvictingMirrors:   n.getSettledBytes() > capacity.EvictionLimit.GetBytes(n.status.GetCapacityBytes()),
 	}
 	switch timeouts := &c.options.Cluster.Timeouts; {
 	case n.isHealthy(v.now):

@@ -19,6 +19,14 @@ type sealedReplica struct {
 	isUnreadable bool
 	// isSnapshotFork means that the fork is SnapshotSequence, and that no chain of ranges reaches it.
 	isSnapshotFork bool
+	// hasInvalidRanges means that computeFork has removed the replica's unpinned ranges.
+	hasInvalidRanges bool
+}
+
+// canReachFork reports whether a fetch can give the replica the state at fork. Its invalid ranges have
+// later versions instead of that state, so the cut to the fork would empty it.
+func (s *sealedReplica) canReachFork(fork uint64) bool {
+	return !s.hasInvalidRanges || s.isSnapshotFork || fork == 0
 }
 
 func (s *sealedReplica) getEnd() uint64 { return s.Ranges[len(s.Ranges)-1].End }
@@ -79,6 +87,7 @@ func computeFork(replicas []*sealedReplica) uint64 {
 	for _, replica := range replicas {
 		if replica.HasUnpinnedRanges && replica.Horizon > fork {
 			replica.Ranges, replica.HasUnpinnedRanges = replica.Ranges[len(replica.Ranges)-1:], false
+			replica.hasInvalidRanges = true
 			return computeFork(replicas)
 		}
 	}

@@ -49,8 +49,12 @@ func (c *Coordinator) canStoreMirrorCopy(n *node, record *wire.GroupRecord, now 
 	if record.FindCompleteStandby() == nil && sizeBytes > 0 {
 		mirrorBytes = assigned.secondCopyBytes + sizeBytes
 	}
-	limit := capacity.GetMirrorCopyLimit(n.status.HasEvictedMirrorCopy)
-	return uint64(otherBytes+mirrorBytes) <= limit.GetBytes(n.status.CapacityBytes)
+	return uint64(otherBytes+mirrorBytes) <= capacity.FurtherCopyLimit.GetBytes(n.status.CapacityBytes)
+}
+
+// getSettledBytes returns the live bytes without mirrors' copies, and without what is about to be freed.
+func (n *node) getSettledBytes() uint64 {
+	return n.status.GetLiveBytes() - min(n.status.GetLiveBytes(), n.status.GetTransientBytes())
 }
 
 // sumMirrorCopyBytes returns the size of the mirror copies of n once they are complete.

@@ -12,7 +12,14 @@ import (
 
 // decodeReplicas returns the followers of record. status describes them, or is nil.
 func (c *Coordinator) decodeReplicas(record *wire.GroupRecord, status *wire.GroupStatus) replicaset.Set {
-	return replicaset.DecodeRecord(record, status, c.getStoreState)
+	set := replicaset.DecodeRecord(record, status, c.getStoreState)
+	for index := range set.Replicas {
+		// A returning region can answer an owner before the controller has heard it.
+		if replica := &set.Replicas[index]; c.regions[replica.Region] != nil && c.regions[replica.Region].isFailed() {
+			replica.Progress.IsProtecting = false
+		}
+	}
+	return set
 }
 
 // getStoreState takes a store for lost only on its node's word. A rebuild infers the store of an

@@ -365,6 +365,9 @@ func (c *Coordinator) chooseCandidate(r *recovery) error {
 	if standby != nil && c.hasSpaceToFetch(r, standby) && c.checkTargetRegion(r, r.candidate.member.Region) != nil {
 		r.candidate = standby
 	}
+	if err := c.replaceInvalidCandidate(r); err != nil {
+		return err
+	}
 	return c.preferReturnedMirror(r)
 }
 

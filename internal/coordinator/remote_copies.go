@@ -69,5 +69,5 @@ func (c *Coordinator) rankRemoteCopy(r *recovery, replica *sealedReplica) int {
 // capacity.CopyLimit is below every fill at which a write can fail.
 func (n *node) isEvictingWitnessCopies() bool {
 	return n.status.GetIsFull() ||
-		n.status.GetLiveBytes() > capacity.CopyLimit.GetBytes(n.status.GetCapacityBytes())
+		n.getSettledBytes() > capacity.CopyLimit.GetBytes(n.status.GetCapacityBytes())
 }

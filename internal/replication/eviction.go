@@ -58,28 +58,7 @@ func (g *group) hasOptionalData() bool {
 	return g.metadata.OptionalCopy.GetEnd() > 0 && !g.metadata.OptionalCopy.IsEvicted
 }
 
-func (g *group) isCopyEvictable() bool {
-	if !g.hasOptionalData() || g.isSealed() || g.mayBeLastCopy() {
-		return false
-	}
-	return store.Sequence(g.metadata.OptionalCopy.End) <= g.horizon
-}
-
-// mayBeLastCopy reports whether the owner is silent, or a store that the eviction relies on is lost.
-// The coordinator makes a copy permanent only after an owner's report, so it may not have done so yet.
-func (g *group) mayBeLastCopy() bool {
-	e, record := g.engine, g.metadata.Record
-	if record == nil {
-		return true // The group is unlisted, so no other replica is known.
-	}
-	if e.isStoreLost(record.Owner) || e.getPeer(record.Owner.Node).getSilence(e.getTime()) > LossWindow {
-		return true
-	}
-	return slices.ContainsFunc(record.Followers, func(follower *wire.Follower) bool {
-		isOtherRemote := follower.Member.Region != record.Owner.Region && follower.Member.Node != e.options.NodeName
-		return isOtherRemote && e.isStoreLost(follower.Member)
-	})
-}
+func (g *group) isCopyEvictable() bool { return g.canDiscard(discardRebuiltCopy) }
 
 // findEvictableCopy returns the newest optional copy, which is the least likely to be complete, or nil.
 func (e *Engine) findEvictableCopy() *group {

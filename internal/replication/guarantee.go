@@ -16,6 +16,9 @@ const (
 	trafficSampleTime = 3 * time.Second
 	// A region is saturated if its links had delayed batches at this share of a sample's ticks.
 	saturatedTickPercent = 90
+	// The window of a saturated link can keep its queue so short that only 80% of the ticks have one.
+	// A burst's first sample has a similar share, so this one must hold in two consecutive samples.
+	sustainedTickPercent = 75
 	// throttledLoadRetention is how long the status reports that writes have waited on a healthy link.
 	throttledLoadRetention = 10 * time.Minute
 	// A sample counts as throttled if more than one in throttledWriteRatio of its writes waited.
@@ -48,6 +51,8 @@ type trafficMonitor struct {
 
 	// traffic is the last complete sample.
 	traffic []*wire.RegionTraffic
+	// delayedPercents has each region's share of delayed ticks in that sample.
+	delayedPercents map[string]uint64
 	// throttledLoad is the highest load of a throttled sample, in bytes per second, until throttledLoadExpiry.
 	throttledLoad       uint64
 	throttledLoadExpiry time.Duration
@@ -95,11 +100,14 @@ func (e *Engine) sampleTraffic(now time.Duration) {
 
 func (m *trafficMonitor) finishSample(node *flow.Node, metrics *Metrics, now time.Duration) {
 	getRate := func(byteCount uint64) uint64 { return uint64(float64(byteCount) / (now - m.startTime).Seconds()) }
-	m.traffic = nil
+	previousPercents := m.delayedPercents
+	m.traffic, m.delayedPercents = nil, map[string]uint64{}
 	for name, sample := range m.regions {
+		percent := 100 * sample.delayedTickCount / m.tickCount
+		m.delayedPercents[name] = percent
 		m.traffic = append(m.traffic, &wire.RegionTraffic{
 			Region: name, BytesPerSecond: getRate(node.GetRegion(name).GetDeliveredBytes() - sample.startBytes),
-			IsSaturated: 100*sample.delayedTickCount >= saturatedTickPercent*m.tickCount,
+			IsSaturated: percent >= saturatedTickPercent || min(percent, previousPercents[name]) >= sustainedTickPercent,
 		})
 	}
 	slices.SortFunc(m.traffic, func(a, b *wire.RegionTraffic) int { return strings.Compare(a.Region, b.Region) })

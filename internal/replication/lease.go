@@ -116,6 +116,7 @@ func (p *peer) requestLease(now time.Duration) {
 		SendNanoseconds: int64(now), AppliedSealNumber: p.appliedSealNumber,
 		ConfirmationBound: e.createConfirmationBound(p.receipt, now),
 		LacksLease:        now >= p.leaseExpiry, Padding: p.takePadding(now),
+		NeedsNoRepair: !e.transfers.AwaitsRepairFrom(p.name),
 	}}}, nil)
 }
 
@@ -129,6 +130,7 @@ func (p *peer) grantLease(l *link, request *wire.LeaseRequest) {
 	p.noteContact(now)
 	p.reportedContactTime = now
 	p.heartbeats.noteAttempt(!request.LacksLease, now)
+	p.heartbeats.needsNoRepair = request.NeedsNoRepair
 	p.keepConfirmationBound(l.incarnation, request.ConfirmationBound)
 	if e.isDiskStalled(now) {
 		return

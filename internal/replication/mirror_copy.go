@@ -44,14 +44,14 @@ type mirrorState struct {
 	// active are the mirrors that get a tick.
 	active []*group
 
-	// copyBytes is the sum of the groups' mirrorCopy.sizeBytes, and furtherCopyBytes its part that has
+	// copyBytes is the last measurement of the copies, without those of successors and reference copies.
+	copyBytes uint64
+	// evictableBytes is the part that canDiscard permits, and furtherCopyBytes its part that has
 	// capacity.ClassFurtherCopy.
-	copyBytes, furtherCopyBytes uint64
-	nextMeasurementTime         time.Duration
-	// summedIndex lists the groups of copyBytes. It is nil after one of their sizes has changed.
-	summedIndex *roleIndex
-	// isEvictionExhausted means that writes need more space than the last tick could evict.
-	isEvictionExhausted bool
+	evictableBytes, furtherCopyBytes uint64
+	nextMeasurementTime              time.Duration
+	// isMeasured is false from the start of the process until the first measurement.
+	isMeasured bool
 	// freeingBytes is the size of the evicted copies that the store is still freeing.
 	freeingBytes uint64
 	// freeingDeadline is mirrorFreeingDelay after the last eviction.
@@ -64,7 +64,7 @@ type mirrorCopy struct {
 	isActive   bool
 	flow       groupFlow[*group]
 	resumeTime time.Duration
-	// sizeBytes is the last measurement.
+	// sizeBytes is the last measurement. It is 0 before the first one.
 	sizeBytes uint64
 	// evictedVersion is the version of the record at which the node dropped the copy for space.
 	evictedVersion uint64
@@ -200,7 +200,7 @@ func (g *group) extendMirrorCopy() {
 		g.appendRecord(g.mirror.getRecord(g.end + 1))
 		return
 	}
-	if ranges := g.getRanges(); len(ranges) >= maxMirrorRangeCount && !g.isSealed() {
+	if ranges := g.getRanges(); len(ranges) >= maxMirrorRangeCount && g.canDiscard(discardMirrorCopy) {
 		g.discardAfter(ranges[0].End)
 	}
 	g.beginRange(g.mirror.start)

@@ -5,15 +5,60 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/capacity"
+	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
+
+// proveReplacement gives the mirror all that an eviction needs, with heartbeats at the time 0.
+func (m *testMirror) proveReplacement() {
+	e := m.engine
+	for _, name := range []string{"owner", "standby"} {
+		p := e.getPeer(name)
+		p.record = &wire.NodeRecord{Name: name}
+		p.heartbeats.needsNoRepair = true
+		p.noteContact(0)
+	}
+	m.inbound.isStandbyComplete = true
+	m.mirrorCopy.sizeBytes = uint64(m.end) * store.BlockSizeBytes
+	e.mirrors.isMeasured = true
+	e.classSpace.transient.liveBytes = e.store.GetUsage().LiveBytes // All data is settled.
+}
+
+func (m *testMirror) evictWithProof(now time.Duration) {
+	m.proveReplacement()
+	m.engine.maintainMirrors(now)
+}
+
+func TestMirrorCopyIsNeitherEvictedNorFreeableWithoutEachPartOfTheProof(t *testing.T) {
+	for name, removePart := range map[string]func(*testMirror){
+		"size unmeasured":    func(m *testMirror) { m.mirrorCopy.sizeBytes = 0 },
+		"needed for repair":  func(m *testMirror) { m.engine.getPeer("owner").heartbeats.needsNoRepair = false },
+		"owner silent":       func(m *testMirror) { m.loop.now = 2 * contactTimeout },
+		"owner restarted":    func(m *testMirror) { m.engine.getPeer("owner").incarnation++ },
+		"owner's store lost": func(m *testMirror) { m.engine.getPeer("owner").record.StoreId++ },
+		"outside the owner's region": func(m *testMirror) {
+			m.changeRecord(func(record *wire.GroupRecord) { record.Owner.Region = "west" })
+		},
+	} {
+		m := startTestMirror(t)
+		m.receiveWrites(5, 5)
+		m.fillStore(capacity.FollowerLimit)
+		m.proveReplacement()
+		removePart(m)
+		m.engine.maintainMirrors(m.loop.now)
+		if m.end != 5 || m.engine.getEvictableMirrorBytes() != 0 || m.engine.isFreeingSpace() {
+			t.Errorf("%s: end=%d evictableBytes=%d isFreeingSpace=%t, expected 5, 0 and false",
+				name, m.end, m.engine.getEvictableMirrorBytes(), m.engine.isFreeingSpace())
+		}
+	}
+}
 
 func TestSuccessorKeepsItsCopyAboveTheMirrorCopyLimit(t *testing.T) {
 	m := startTestMirror(t)
 	m.receiveWrites(5, 5)
 	m.changeRecord(func(record *wire.GroupRecord) { record.Followers[0].IsSuccessor = true })
 	m.fillStore(capacity.EvictionLimit + 2)
-	m.engine.maintainMirrors(0)
+	m.evictWithProof(0)
 	m.expectRanges(0, 5)
 }
 
@@ -22,8 +67,7 @@ func TestCopyIsEvictedWhenHeartbeatsCoincideWithTicks(t *testing.T) {
 	m := startTestMirror(t)
 	m.receiveWrites(5, 5)
 	m.fillStore(capacity.EvictionLimit + 1)
-	m.engine.getPeer("owner").noteContact(0)
-	m.engine.maintainMirrors(tickInterval + time.Millisecond)
+	m.evictWithProof(tickInterval + time.Millisecond)
 	if m.end != 0 {
 		t.Errorf("the copy ends at sequence %d, expected no copy", m.end)
 	}
@@ -33,8 +77,8 @@ func TestWritesWaitOnlyWhileAMirrorCopyGivesWay(t *testing.T) {
 	m := startTestMirror(t)
 	m.receiveWrites(5, 5)
 	m.fillStore(capacity.GrowthLimit)
-	m.engine.classSpace.transient.liveBytes = m.engine.store.GetUsage().LiveBytes // The filler is settled.
-	m.engine.maintainMirrors(0)
+	m.evictWithProof(0)
+	m.engine.mirrors.freeingBytes = 0 // The loop runs no task, which would free the copy.
 	for now, expected := range map[time.Duration]bool{0: true, mirrorFreeingDelay: false} {
 		m.loop.now = now
 		if actual := m.engine.describeSpace().IsEvicting; actual != expected {
@@ -49,8 +93,24 @@ func TestSecondCopyGivesWayOnlyToWrites(t *testing.T) {
 		m.receiveWrites(5, 5)
 		m.changeRecord(func(record *wire.GroupRecord) { record.IsStandbyUnproven = true })
 		m.fillStore(fill)
-		if m.engine.maintainMirrors(0); uint64(m.end) != expectedEnd {
+		if m.evictWithProof(0); uint64(m.end) != expectedEnd {
 			t.Errorf("at %d%% the copy ends at sequence %d, expected %d", fill, m.end, expectedEnd)
 		}
+	}
+}
+
+// The controller would remove every such copy of a restarted node at once.
+func TestPausedCatchUpIsNotReportedAsAnEviction(t *testing.T) {
+	m := startTestMirror(t)
+	m.receiveWrites(5, 5)
+	m.commitStore()
+	m.restartAfterPowerLoss()
+	m.startStream(9, 9)
+	m.receiveWrites(10, 10)
+	m.fillStore(capacity.GrowthLimit)
+	m.engine.transfers.AdvanceBackfills()
+	isPaused, isEvicted := m.transfer.GetBackfillProgress().GetIsOutOfSpace(), m.getMirrorProgress().GetIsOutOfSpace()
+	if !isPaused || isEvicted {
+		t.Errorf("isPaused=%t isEvicted=%t, expected true and false", isPaused, isEvicted)
 	}
 }

@@ -251,7 +251,7 @@ func TestMirrorWithoutSpaceFallsBackToItsTail(t *testing.T) {
 	m := startTestMirror(t)
 	m.receiveWrites(5, 3)
 	m.fillStore(capacity.EvictionLimit + 1)
-	m.engine.maintainMirrors(0)
+	m.evictWithProof(0)
 	m.receiveWrites(6, 3)
 	m.expectRanges(0, 0, 3, 6)
 	m.expectSynchronized(true)
@@ -265,7 +265,7 @@ func TestMirrorDoesNotEvictUnconfirmedRecords(t *testing.T) {
 	m.receiveWrites(5, 3)
 	m.fillStore(capacity.LastResortLimit)
 	m.restartAfterPowerLoss()
-	m.engine.maintainMirrors(0)
+	m.evictWithProof(0)
 	m.expectRanges(0, 5)
 }
 
@@ -274,7 +274,7 @@ func TestSealedMirrorKeepsItsCopy(t *testing.T) {
 	m.receiveWrites(5, 3)
 	m.sealEpoch()
 	m.fillStore(capacity.LastResortLimit)
-	m.engine.maintainMirrors(0)
+	m.evictWithProof(0)
 	m.expectRanges(0, 5)
 	m.changeRecord(func(record *wire.GroupRecord) { record.LocalCopies, record.Followers[0].HoldsCopy = 1, false })
 	m.expectRanges(0, 5)
@@ -311,12 +311,12 @@ func TestEvictionCountsTheBytesThatAreBeingFreed(t *testing.T) {
 	m := startTestMirror(t)
 	m.receiveWrites(512, 512)
 	large := m.group
-	large.mirrorCopy.sizeBytes = 512 * store.BlockSizeBytes
+	m.proveReplacement()
 	m.changeRecord(func(record *wire.GroupRecord) { record.Id, record.Volumes[0].Name = 1, "small" })
 	m.startStream(0, 0)
 	m.receiveWrites(5, 5)
 	m.fillStore(capacity.EvictionLimit + 1)
-	m.engine.maintainMirrors(0)
+	m.evictWithProof(0)
 	m.engine.maintainMirrors(tickInterval)
 	if large.end != 0 || m.end != 5 {
 		t.Errorf("the large copy ends at %d and the small one at %d, expected 0 and 5", large.end, m.end)

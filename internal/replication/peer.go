@@ -109,10 +109,11 @@ func (e *Engine) applyDirectory(nodes []*wire.NodeRecord) {
 	}
 }
 
-// needsSessions includes the node of a reference copy, which is compared only once the owner reaches it.
+// needsSessions includes the node of a reference copy, which is compared only once the owner reaches it,
+// and that of a retired mirror, which evicts its copy only while it hears the owner.
 func (p *peer) needsSessions(now time.Duration) bool {
 	return p.isPartner || p.streamCount > 0 || now < p.keepSessionsDeadline ||
-		p.engine.IsReady() && slices.Contains(p.engine.getRoleIndex().referencePeerNames, p.name)
+		p.engine.IsReady() && slices.Contains(p.engine.getRoleIndex().copyPeerNames, p.name)
 }
 
 func (p *peer) runTick(now time.Duration) {

@@ -52,6 +52,8 @@ type inboundStream struct {
 	// isFlowing is false after a probe, and after the follower has stopped the stream.
 	isFlowing, isStopped bool
 	isConfirmationDue    bool
+	// isStandbyComplete is what the owner has told a mirror.
+	isStandbyComplete bool
 	// A standby stores the records through requiredThrough beyond its limit.
 	requiredThrough store.Sequence
 	// A full store still takes the records through overdueThrough.
@@ -140,8 +142,10 @@ func (r *receiver) findGroup(id store.GroupID, epoch store.Epoch) *group {
 func (r *receiver) applyCommand(command *wire.StreamCommand) {
 	switch g := r.findGroup(store.GroupID(command.GroupId), store.Epoch(command.Epoch)); {
 	case command.Start != nil:
-		r.startStream(command.Start, command.CompleteCopies)
+		r.startStream(command)
 	case g == nil:
+	case command.IsStandbyComplete != nil:
+		g.inbound.isStandbyComplete = *command.IsStandbyComplete
 	case command.CompleteCopies != nil:
 		g.transfer.SetCompleteCopies(command.CompleteCopies)
 	case command.SkippedPrefix != nil:
@@ -151,7 +155,7 @@ func (r *receiver) applyCommand(command *wire.StreamCommand) {
 	case command.ReleaseThrough != 0:
 		released := &wire.SequenceRange{Start: command.ReleaseAfter, End: command.ReleaseThrough}
 		isRedundant := g.end <= store.Sequence(released.End) && containsRanges(released, transfer.EncodeRanges(g.getRanges()))
-		if g.membership.GetLoadRole() == wire.Role_ROLE_WITNESS && !g.inbound.isFlowing && isRedundant {
+		if isRedundant && g.canDiscard(discardReleasedLog) {
 			g.discardData()
 		}
 		g.scheduleConfirmation()
@@ -159,11 +163,10 @@ func (r *receiver) applyCommand(command *wire.StreamCommand) {
 		if g.membership.GetLoadRole() == wire.Role_ROLE_WITNESS && g.inbound.isFlowing && !g.isReferenceCopy() {
 			g.transfer.StartWitnessBackfill(command.WitnessBackfill)
 		}
+	case command.IsReset && !g.canDiscard(discardDivergentCopy): // The next comparison repeats the command.
 	case command.IsReset && g.mirror != nil:
-		if g.canEvictMirrorCopy() { // Otherwise the next comparison repeats the command.
-			g.discardData()
-			g.scheduleConfirmation()
-		}
+		g.discardData()
+		g.scheduleConfirmation()
 	case command.IsReset:
 		g.discardData()
 		g.endProof.isProven = false // The next StreamStart covers the records that this replica has confirmed.
@@ -190,8 +193,8 @@ func (r *receiver) applyFragment(fragment *receivedFragment) {
 	}
 }
 
-func (r *receiver) startStream(start *wire.StreamStart, copies *wire.CompleteCopies) {
-	record := start.Record
+func (r *receiver) startStream(command *wire.StreamCommand) {
+	start, record := command.Start, command.Start.Record
 	if len(record.GetHistory()) == 0 || !r.link.isFromOwner(record) {
 		return
 	}
@@ -200,8 +203,8 @@ func (r *receiver) startStream(start *wire.StreamStart, copies *wire.CompleteCop
 		return
 	}
 	g.keepInterruptedRecord()
-	g.inbound = inboundStream{receiver: r, isFlowing: !start.IsProbe}
-	g.transfer.SetCompleteCopies(copies)
+	g.inbound = inboundStream{receiver: r, isFlowing: !start.IsProbe, isStandbyComplete: command.GetIsStandbyComplete()}
+	g.transfer.SetCompleteCopies(command.CompleteCopies)
 	g.endProof.applyStart(start)
 	g.inbound.requiredThrough = store.Sequence(start.RequiredThrough)
 	g.inbound.overdueThrough = store.Sequence(start.OverdueThrough)

@@ -181,14 +181,11 @@ func (p *peer) sendRelayStatuses(groups []*group, now time.Duration) {
 // A retired witness keeps its ranges, since it cannot tell the owner.
 func (g *group) discardRelayedRanges() {
 	progress := g.getRelayProgress()
-	if g.holdsRemoteCopy() || progress.GetIsWitnessAwaited() || g.isReferenceCopy() {
-		return
-	}
 	end := min(store.Sequence(progress.GetCompleteEnd()), g.horizon)
 	hasRelayedData := slices.ContainsFunc(g.getRanges(), func(held store.Range) bool {
 		return held.Start < min(held.End, end)
 	})
-	if hasRelayedData && progress.GetIsRelayed() && g.membership != nil {
+	if hasRelayedData && progress.GetIsRelayed() && g.canDiscard(discardRelayedLog) {
 		g.closePinnedReaders() // A former standby may have some, and they read the prefix.
 		g.transfer.EndWitnessBackfill()
 		g.engine.store.DropPrefix(g.id, end)

@@ -18,8 +18,8 @@ type roleIndex struct {
 	evictableWitnessCount int
 	// promotionPeerNames are the followers of the groups whose mirror copy this node holds.
 	promotionPeerNames []string
-	// referencePeerNames are the nodes with the reference copy of a group that this node owns.
-	referencePeerNames []string
+	// copyPeerNames are the nodes with the reference copy or a retired mirror of a group that this node owns.
+	copyPeerNames []string
 	// tailHolders maps the owner of each group of which this node is the standby or the witness
 	// to the names of the nodes that hold its unconfirmed writes: itself and its mirrors.
 	tailHolders map[string][]string
@@ -67,6 +67,21 @@ func (x *roleIndex) addMirror(g *group) {
 	x.mirroredOwners[index].groups = append(x.mirroredOwners[index].groups, g)
 }
 
+func (x *roleIndex) addCopyPeers(record *wire.GroupRecord) {
+	addName := func(name string) {
+		if name != "" && !slices.Contains(x.copyPeerNames, name) {
+			x.copyPeerNames = append(x.copyPeerNames, name)
+		}
+	}
+	addName(record.GetReferenceCopy().GetNode())
+	for _, follower := range record.Followers {
+		isRetired := follower.State == wire.FollowerState_FOLLOWER_STATE_RETIRED
+		if isRetired && follower.Role == wire.Role_ROLE_MIRROR && follower.Member.Region == record.Owner.Region {
+			addName(follower.Member.Node)
+		}
+	}
+}
+
 func (x *roleIndex) addGroup(g *group) {
 	x.tenants[g.metadata.Record.GetTenant()] = true
 	if g.isUnlisted() {
@@ -74,10 +89,7 @@ func (x *roleIndex) addGroup(g *group) {
 	}
 	if g.isNamedOwner() {
 		x.namedOwners = append(x.namedOwners, g)
-		name := g.metadata.Record.GetReferenceCopy().GetNode()
-		if name != "" && !slices.Contains(x.referencePeerNames, name) {
-			x.referencePeerNames = append(x.referencePeerNames, name)
-		}
+		x.addCopyPeers(g.metadata.Record)
 	}
 	role := g.metadata.Record.FindFollower(g.engine.options.NodeName).GetBaseRole()
 	if role == wire.Role_ROLE_MIRROR {

@@ -30,7 +30,7 @@ func (g *group) getMirrorClass() capacity.Class {
 	switch {
 	case g.isSuccessor() || g.isReferenceCopy(): // The controller plans these up to capacity.CopyLimit.
 		return capacity.ClassRemoteCopy
-	case g.hasCompleteStandby() || g.mirror == nil:
+	case g.isStandbyProven():
 		return capacity.ClassFurtherCopy
 	}
 	return capacity.ClassSecondCopy

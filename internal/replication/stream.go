@@ -53,6 +53,8 @@ type stream struct {
 	sentRecord *wire.GroupRecord
 	// sentCopies is the last list that sendCompleteCopies or the stream's start has sent.
 	sentCopies *wire.CompleteCopies
+	// isStandbySentAsComplete is the last StreamCommand.is_standby_complete.
+	isStandbySentAsComplete bool
 	// commands precede the next record.
 	commands    []*wire.StreamCommand
 	releaseTime time.Duration
@@ -248,8 +250,8 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 			s.position = horizon
 		}
 		s.isStarted, s.sentHorizon, s.sentRecord = true, 0, o.group.metadata.Record
-		s.sentCopies = s.listOtherCopies(now)
-		appendCommand(&wire.StreamCommand{CompleteCopies: s.sentCopies, Start: &wire.StreamStart{
+		s.sentCopies, s.isStandbySentAsComplete = s.listOtherCopies(now), false
+		appendCommand(&wire.StreamCommand{CompleteCopies: s.sentCopies, IsStandbyComplete: s.takeStandbyChange(), Start: &wire.StreamStart{
 			Record: o.group.metadata.Record, FollowerNumber: s.follower.Number,
 			Position: uint64(s.position), OwnerEnd: uint64(o.appended), IsProbe: !s.isActive,
 			RequiredThrough: uint64(s.getRequiredEnd(now)), OverdueThrough: uint64(s.getMarginEnd(now)), Confirmed: new(uint64(o.confirmed)),

@@ -33,7 +33,7 @@ func (r transferReplica) StoreMirrorTail()                        { r.storeMirro
 func (r transferReplica) GetMaxPieceBytes() int                   { return r.getMaxPieceBytes() }
 func (r transferReplica) IsOwnerSuspected(now time.Duration) bool { return r.isOwnerSuspected(now) }
 func (r transferReplica) ListPins() []store.Sequence              { return r.listPins() }
-func (r transferReplica) HasDrill() bool                          { return r.hasDrill() }
+func (r transferReplica) CanUnpinRanges() bool                    { return r.canDiscard(discardRangeStates) }
 
 func (r transferReplica) GetState() transfer.ReplicaState {
 	hasOwnerSession := r.inbound.receiver != nil && !r.inbound.receiver.link.isClosed
@@ -48,7 +48,11 @@ func (r transferReplica) GetKnownProtection() wire.Protection {
 	if standby := r.owner.standby; standby == nil || !standby.hasConfirmation {
 		return wire.Protection_PROTECTION_UNKNOWN
 	}
-	return r.owner.getProtection(r.engine.getTime())
+	now := r.engine.getTime()
+	if !r.owner.areStandbyHolesReachable(now) {
+		return wire.Protection_PROTECTION_EXPOSED
+	}
+	return r.owner.getProtection(now)
 }
 
 func (r transferReplica) CanStoreRecord(record *store.Record) bool {

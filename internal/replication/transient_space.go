@@ -12,7 +12,7 @@ import (
 // a standby that is catching up. The slower the disks, the larger that part. The rest is settled.
 //
 // Transient bytes may delay a write or a copy, but they decide nothing that lasts: no refusal, no
-// eviction of a rebuilt standby, and no report that makes the controller move a replica.
+// eviction, and no report that makes the controller move a replica.
 
 // maxLogShortage bounds the wait for witnesses' logs, whose release depends on other nodes.
 // After that they count as settled, so that an eviction or a refusal ends the wait.
@@ -21,7 +21,9 @@ const maxLogShortage = followerSpaceTimeout
 // transientSpace is the last measurement. The node measures only above capacity.PlacementLimit.
 type transientSpace struct {
 	liveBytes, transientBytes uint64
-	isMeasuring               bool
+	// pendingBytes may be overwritten versions too, and is not a part of transientBytes.
+	pendingBytes uint64
+	isMeasuring  bool
 	// lastReliefTime is when the node last had space for every write.
 	lastReliefTime time.Duration
 }
@@ -39,14 +41,14 @@ func (e *Engine) measureTransientBytes() {
 		s.lastReliefTime = e.getTime()
 	}
 	if usage.LiveBytes <= capacity.PlacementLimit.GetBytes(usage.UsableBytes) {
-		s.liveBytes, s.transientBytes = usage.LiveBytes, 0
+		s.liveBytes, s.transientBytes, s.pendingBytes = usage.LiveBytes, 0, 0
 		return
 	}
-	if s.isMeasuring || s.transientBytes == 0 && s.liveBytes == usage.LiveBytes {
+	if s.isMeasuring || s.transientBytes+s.pendingBytes == 0 && s.liveBytes == usage.LiveBytes {
 		return
 	}
 	s.isMeasuring = true
-	mustFree := isShortOfSpace(e.store.GetClaimedBytes(), usage.UsableBytes) &&
+	mustFree := e.allocator.NeedsExactUsage(e.store.GetClaimedBytes()) &&
 		e.isWithinLimit(e.getSettledBytes(), capacity.FollowerLimit)
 	transientLogs := map[store.GroupID]bool{}
 	mayAwaitLogs := e.getTime()-s.lastReliefTime < maxLogShortage
@@ -67,9 +69,9 @@ func (e *Engine) measureTransientBytes() {
 		}
 	}, func() {
 		if s.isMeasuring = false; e.checkStoreError(err) == nil {
-			s.liveBytes, s.transientBytes = measured.LiveBytes, measured.ImminentBytes
-			if isShortOfSpace(measured.LiveBytes, usage.UsableBytes) { // Otherwise nothing frees them soon.
-				s.transientBytes += measured.PendingBytes
+			s.liveBytes, s.transientBytes, s.pendingBytes = measured.LiveBytes, measured.ImminentBytes, measured.PendingBytes
+			if isShortOfSpace(measured.LiveBytes, usage.UsableBytes) { // Below that, new copies need an upper bound.
+				s.transientBytes, s.pendingBytes = s.transientBytes+s.pendingBytes, 0
 			}
 		}
 	})
@@ -88,6 +90,12 @@ func (g *group) hasTransientLog() bool {
 // getSettledBytes returns the live bytes without the transient ones.
 func (e *Engine) getSettledBytes() uint64 {
 	return e.classSpace.transient.getSettledBytes(e.store.GetUsage().LiveBytes)
+}
+
+// getMinSettledBytes also omits the blocks of which the index does not know yet whether they are overwritten.
+func (e *Engine) getMinSettledBytes() uint64 {
+	settledBytes := e.getSettledBytes()
+	return settledBytes - min(settledBytes, e.classSpace.transient.pendingBytes)
 }
 
 func (e *Engine) getTransientBytes() uint64 {

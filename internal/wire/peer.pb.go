@@ -657,7 +657,10 @@ type LeaseRequest struct {
 	// The sender holds no valid lease of the receiver, so the request is no heartbeat.
 	LacksLease bool `protobuf:"varint,14,opt,name=lacks_lease,json=lacksLease,proto3" json:"lacks_lease,omitempty"`
 	// Tests whether the path carries full-size packets.
-	Padding       []byte `protobuf:"bytes,15,opt,name=padding,proto3" json:"padding,omitempty"`
+	Padding []byte `protobuf:"bytes,15,opt,name=padding,proto3" json:"padding,omitempty"`
+	// No replica of the sender awaits a block from the receiver. Without this, the receiver evicts no
+	// copy of the sender's groups.
+	NeedsNoRepair bool `protobuf:"varint,470,opt,name=needs_no_repair,json=needsNoRepair,proto3" json:"needs_no_repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,6 +728,13 @@ func (x *LeaseRequest) GetPadding() []byte {
 		return x.Padding
 	}
 	return nil
+}
+
+func (x *LeaseRequest) GetNeedsNoRepair() bool {
+	if x != nil {
+		return x.NeedsNoRepair
+	}
+	return false
 }
 
 // States that each write which the sending process acknowledged before it received a grant is confirmed,
@@ -1382,8 +1392,11 @@ type StreamCommand struct {
 	SkippedPrefix   *RecordPrefix    `protobuf:"bytes,170,opt,name=skipped_prefix,json=skippedPrefix,proto3" json:"skipped_prefix,omitempty"`
 	WitnessBackfill *WitnessBackfill `protobuf:"bytes,270,opt,name=witness_backfill,json=witnessBackfill,proto3" json:"witness_backfill,omitempty"`
 	CompleteCopies  *CompleteCopies  `protobuf:"bytes,370,opt,name=complete_copies,json=completeCopies,proto3" json:"complete_copies,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Tells a mirror whether the standby has confirmed one range and no corrupt block: with a start,
+	// and by itself after each change.
+	IsStandbyComplete *bool `protobuf:"varint,470,opt,name=is_standby_complete,json=isStandbyComplete,proto3,oneof" json:"is_standby_complete,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StreamCommand) Reset() {
@@ -1491,6 +1504,13 @@ func (x *StreamCommand) GetCompleteCopies() *CompleteCopies {
 		return x.CompleteCopies
 	}
 	return nil
+}
+
+func (x *StreamCommand) GetIsStandbyComplete() bool {
+	if x != nil && x.IsStandbyComplete != nil {
+		return *x.IsStandbyComplete
+	}
+	return false
 }
 
 // CompleteCopies tells a follower with holes which other followers have a complete, reachable copy.
@@ -2859,14 +2879,15 @@ const file_peer_proto_rawDesc = "" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10destination_node\x18\x05 \x01(\tR\x0fdestinationNode\x12\x12\n" +
-	"\x04lane\x18\x06 \x01(\rR\x04lane\"\xf5\x01\n" +
+	"\x04lane\x18\x06 \x01(\rR\x04lane\"\x9e\x02\n" +
 	"\fLeaseRequest\x12)\n" +
 	"\x10send_nanoseconds\x18\x01 \x01(\x03R\x0fsendNanoseconds\x12.\n" +
 	"\x13applied_seal_number\x18\x02 \x01(\x04R\x11appliedSealNumber\x12O\n" +
 	"\x12confirmation_bound\x18\x03 \x01(\v2 .epochvol.wire.ConfirmationBoundR\x11confirmationBound\x12\x1f\n" +
 	"\vlacks_lease\x18\x0e \x01(\bR\n" +
 	"lacksLease\x12\x18\n" +
-	"\apadding\x18\x0f \x01(\fR\apadding\"\xf8\x01\n" +
+	"\apadding\x18\x0f \x01(\fR\apadding\x12'\n" +
+	"\x0fneeds_no_repair\x18\xd6\x03 \x01(\bR\rneedsNoRepair\"\xf8\x01\n" +
 	"\x11ConfirmationBound\x12+\n" +
 	"\x11grant_nanoseconds\x18\x01 \x01(\x03R\x10grantNanoseconds\x124\n" +
 	"\x16owner_unix_nanoseconds\x18\x02 \x01(\x03R\x14ownerUnixNanoseconds\x12\x1b\n" +
@@ -2923,7 +2944,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x0foverdue_through\x18\x14 \x01(\x04R\x0eoverdueThrough\x12!\n" +
 	"\tconfirmed\x18Z \x01(\x04H\x00R\tconfirmed\x88\x01\x01B\f\n" +
 	"\n" +
-	"_confirmed\"\xa2\x04\n" +
+	"_confirmed\"\xf0\x04\n" +
 	"\rStreamCommand\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -2935,8 +2956,10 @@ const file_peer_proto_rawDesc = "" +
 	"\x06record\x18\x14 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12C\n" +
 	"\x0eskipped_prefix\x18\xaa\x01 \x01(\v2\x1b.epochvol.wire.RecordPrefixR\rskippedPrefix\x12J\n" +
 	"\x10witness_backfill\x18\x8e\x02 \x01(\v2\x1e.epochvol.wire.WitnessBackfillR\x0fwitnessBackfill\x12G\n" +
-	"\x0fcomplete_copies\x18\xf2\x02 \x01(\v2\x1d.epochvol.wire.CompleteCopiesR\x0ecompleteCopiesB\x0f\n" +
-	"\r_pin_sequence\"Z\n" +
+	"\x0fcomplete_copies\x18\xf2\x02 \x01(\v2\x1d.epochvol.wire.CompleteCopiesR\x0ecompleteCopies\x124\n" +
+	"\x13is_standby_complete\x18\xd6\x03 \x01(\bH\x01R\x11isStandbyComplete\x88\x01\x01B\x0f\n" +
+	"\r_pin_sequenceB\x16\n" +
+	"\x14_is_standby_complete\"Z\n" +
 	"\x0eCompleteCopies\x12%\n" +
 	"\x0efollower_count\x18\x01 \x01(\rR\rfollowerCount\x12!\n" +
 	"\fsource_nodes\x18\x02 \x03(\tR\vsourceNodes\":\n" +

@@ -274,7 +274,7 @@
   package: ./internal/replication
   test: TestMirrorDoesNotEvictUnconfirmedRecords
   edits:
-    - file: internal/replication/mirror_space.go
+    - file: internal/replication/discard.go
       old: "g.end <= coveredEnd"
       new: "coveredEnd > 0"
 - name: sealed-mirror-evicts
@@ -282,9 +282,9 @@
   package: ./internal/replication
   test: TestSealedMirrorKeepsItsCopy
   edits:
-    - file: internal/replication/mirror_space.go
-      old: "coveredEnd && !g.isSealed()"
-      new: "coveredEnd"
+    - file: internal/replication/discard.go
+      old: " || g.isSealed():"
+      new: ":"
 - name: sealed-mirror-drops-tail
   rule: A sealed mirror does not drop records for memory
   package: ./internal/replication
@@ -1060,8 +1060,8 @@
   rule: A node evicts no optional copy while its owner is silent
   test: TestRebuiltCopyIsKeptWhileItsOwnerIsSilent
   edits:
-    - file: internal/replication/eviction.go
-      old: " || g.mayBeLastCopy()"
+    - file: internal/replication/discard.go
+      old: " && g.isOwnerProven() && !g.hasLostRemoteStore()"
       new: ""
 - name: eviction-shown-as-exposed
   rule: An unheard standby does not expose a group whose remote prefix is whole
@@ -2306,7 +2306,7 @@
   test: TestReferenceThatIsNoHeartbeatPeerOfTheOwnerIsCompared
   edits:
     - file: internal/replication/role_index.go
-      old: "x.referencePeerNames = append(x.referencePeerNames, name)"
+      old: "addName(record.GetReferenceCopy().GetNode())"
       new: ""
 - name: mirror-stays-in-owner-domain
   rule: A mirror that shares its owner's failure domain moves
@@ -2337,8 +2337,11 @@
   package: ./internal/replication
   test: TestSuccessorKeepsItsCopyAboveTheMirrorCopyLimit
   edits:
-    - file: internal/replication/mirror_space.go
+    - file: internal/replication/discard.go
       old: "g.isSuccessor() || "
+      new: ""
+    - file: internal/replication/role_index.go
+      old: "!g.isSuccessor() && "
       new: ""
 - name: return-after-region-loss
   rule: The operator decides on the return to a region that has failed
@@ -2602,13 +2605,73 @@
     - file: internal/replication/mirror_space.go
       old: "isHeardWithin(maxHeartbeatAge,"
       new: "isHeardWithin(contactTimeout,"
-- name: silent-owner-copy-kept
-  rule: A silent owner's copy never takes the space that writes need
-  test: TestCopyOfSilentOwnerIsEvictedBeforeWritesNeedItsSpace
+- name: unproven-owner-copy-evicted
+  rule: A mirror evicts no copy unless the owner's process is heard
+  test: TestMirrorKeepsItsCopyAtAnyFillWithoutAProvenOwner
+  edits:
+    - file: internal/replication/discard.go
+      old: "record.Owner.Region && g.isOwnerProven()"
+      new: "record.Owner.Region"
+- name: unmeasured-copy-evicted
+  rule: A mirror evicts no copy of unknown size
+  package: ./internal/replication
+  test: TestMirrorCopyIsNeitherEvictedNorFreeableWithoutEachPartOfTheProof
   edits:
     - file: internal/replication/mirror_space.go
-      old: "case isUrgent || "
-      new: "case "
+      old: "g.mirrorCopy.sizeBytes > 0 && "
+      new: ""
+- name: repair-source-evicted
+  rule: A node evicts no copy from which the owner awaits a block
+  package: ./internal/replication
+  test: TestMirrorCopyIsNeitherEvictedNorFreeableWithoutEachPartOfTheProof
+  edits:
+    - file: internal/replication/discard.go
+      old: " && p.heartbeats.needsNoRepair"
+      new: ""
+- name: remote-mirror-copy-evicted
+  rule: A node evicts no former mirror's copy outside the owner's region
+  package: ./internal/replication
+  test: TestMirrorCopyIsNeitherEvictedNorFreeableWithoutEachPartOfTheProof
+  edits:
+    - file: internal/replication/discard.go
+      old: ".Member.Region == record.Owner.Region && g."
+      new: " != nil && g."
+- name: unheard-standby-proves-copy
+  rule: A mirror's copy is a third one only while the standby is heard
+  test: TestMirrorKeepsItsCopyWhileTheStandbyIsDown
+  edits:
+    - file: internal/replication/discard.go
+      old: " && g.engine.isStoreHeard(standby.Member)"
+      new: ""
+- name: incomplete-standby-proves-copy
+  rule: A mirror's copy is a third one only while the standby has no hole
+  test: TestMirrorKeepsItsCopyWhileTheStandbyCatchesUp
+  edits:
+    - file: internal/replication/discard.go
+      old: " && g.inbound.isStandbyComplete"
+      new: ""
+- name: paused-catch-up-removes-copy
+  rule: A mirror's paused catch-up does not make the controller remove its copy
+  package: ./internal/replication
+  test: TestPausedCatchUpIsNotReportedAsAnEviction
+  edits:
+    - file: internal/replication/mirror_space.go
+      old: "progress.IsOutOfSpace = false"
+      new: ""
+- name: overwrites-evict-copy
+  rule: Blocks that are about to be freed cause no eviction
+  test: TestOverwritesEvictNoMirrorCopy
+  edits:
+    - file: internal/replication/mirror_space.go
+      old: "e.getMinSettledBytes()"
+      new: "e.store.GetUsage().LiveBytes"
+- name: candidate-has-overwritten-fork
+  rule: A recovery promotes no replica that the cut to its fork would empty
+  test: TestForcedPromotionSkipsAStandbyThatHasOverwrittenTheFork
+  edits:
+    - file: internal/coordinator/fork.go
+      old: "replica.hasInvalidRanges = true"
+      new: ""
 - name: mirror-stays-without-room
   rule: A mirror without room for its copy moves to a partner with room
   test: TestExistingVolumeGetsMirrorCopyWhereThereIsRoom
@@ -2982,8 +3045,8 @@
   test: TestWitnessCopyIsEvictedBeforeItsNodeRefusesWrites
   edits:
     - file: internal/coordinator/remote_copies.go
-      old: "n.status.GetLiveBytes() >"
-      new: "false && n.status.GetLiveBytes() >"
+      old: "n.getSettledBytes() >"
+      new: "false && n.getSettledBytes() >"
 - name: flush-claim-ignores-earlier-mode
   rule: A report does not guarantee a lost asynchronous flush
   test: TestReportDoesNotGuaranteeAsynchronousFlushes
@@ -3477,13 +3540,6 @@
     - file: internal/replication/eviction.go
       old: "isWithinLimit(sizeBytes, capacity.FollowerLimit)"
       new: "isWithinLimit(sizeBytes, capacity.LastResortLimit)"
-- name: marginal-mirror-copy-rebuilt
-  rule: A node that has dropped a mirror's copy starts new ones below a lower limit
-  test: TestMarginalMirrorCopyIsNotRebuiltAfterItsEviction
-  edits:
-    - file: internal/capacity/thresholds.go
-      old: "if hasEvictedCopy {"
-      new: "if false {"
 - name: takeover-keeps-connections
   rule: A change of attachments closes the connections that it excludes
   test: TestSeeds

@@ -175,6 +175,7 @@ func TestStandbyIsNotRebuiltWhereItDoesNotFit(t *testing.T) {
 				for _, n := range others {
 					c.fillNodeUntil(n, 74)
 				}
+				c.task.SleepFor(2 * time.Second) // The filler adds a fifth of a node between two statuses.
 				c.cluster.Timeouts.RebuildDelay = c.timeouts.NodeTimeout + 10*time.Second
 				removeStandby(c)
 				c.task.SleepFor(c.timeouts.NodeTimeout + 30*time.Second)

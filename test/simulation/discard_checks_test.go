@@ -91,7 +91,8 @@ func (i *instance) observeDiscards() {
 		if dropped := subtractRanges(before.ranges, after.ranges); len(dropped) > 0 {
 			s.checkDiscard(g, i.node, replicaContents{epoch: after.epoch, ranges: dropped, isOptional: before.isOptional}, actionDrop)
 		}
-		if after.isUnpinned && !before.isUnpinned { // The replica then has no state without its holes.
+		// The replica then has no state without its holes. With an empty first range, it had none before.
+		if after.isUnpinned && !before.isUnpinned && after.ranges[0].End > 0 {
 			holes := subtractRanges([]store.Range{{End: after.ranges[len(after.ranges)-1].End}}, after.ranges)
 			s.checkDiscard(g, i.node, replicaContents{epoch: after.epoch, ranges: holes}, actionUnpin)
 		}

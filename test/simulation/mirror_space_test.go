@@ -56,21 +56,6 @@ func TestMirrorKeepsItsCopyWhileTheOwnerIsSilent(t *testing.T) {
 	})
 }
 
-func TestCopyOfSilentOwnerIsEvictedBeforeWritesNeedItsSpace(t *testing.T) {
-	runScenario(t, 2, time.Minute, func(c *scenario) {
-		mirror := c.waitUntilMirrorComplete()
-		c.incrementFor(&c.quorum.outageCount, untilEnd)
-		c.network.isCallLost = func(*node, *wire.NodeRequest) bool { return true }
-		c.stopNode(c.owner)
-		c.fillNodeExactly(mirror, capacity.LastResortLimit)
-		c.task.SleepFor(500 * time.Millisecond)
-		if end := getReplicaEnd(mirror.instance.store.GetReplica(c.group.id)); end != 0 {
-			c.reportFailure("the mirror's copy ends at sequence %d, expected no copy", end)
-		}
-		c.network.isCallLost = nil
-	})
-}
-
 func TestLostCopyIsRebuiltAtSeventyPercentOfTheCapacity(t *testing.T) {
 	t.Parallel()
 	for _, role := range []wire.Role{wire.Role_ROLE_MIRROR, wire.Role_ROLE_STANDBY} {
@@ -148,18 +133,17 @@ func TestMirrorCopyGivesItsSpaceToWrites(t *testing.T) {
 	})
 }
 
-// The fill of the mirror's node varies by as much as overwritten blocks can add.
-func TestMarginalMirrorCopyIsNotRebuiltAfterItsEviction(t *testing.T) {
+func TestEvictedMirrorCopyReturnsOnceItFitsWithAMargin(t *testing.T) {
 	runScenario(t, 2, time.Minute, func(c *scenario) {
 		mirror := c.waitUntilMirrorComplete()
 		c.fillNodeExactly(mirror, capacity.EvictionLimit)
 		c.waitUntilTrue("the record has no mirror copy", func() bool { return !c.hasMirrorCopy() })
 		c.task.SleepFor(5 * time.Second)
-		c.trimFillerBelow(mirror, 0, capacity.FurtherCopyLimit)
+		c.trimFillerBelow(mirror, 0, capacity.FurtherCopyLimit+1)
 		if c.task.SleepFor(20 * time.Second); c.hasMirrorCopy() {
-			c.reportFailure("the copy was rebuilt above %d%%", capacity.RestartLimit)
+			c.reportFailure("the copy was rebuilt above %d%%", capacity.FurtherCopyLimit)
 		}
-		c.trimFillerBelow(mirror, 1<<20, capacity.RestartLimit)
+		c.trimFillerBelow(mirror, 1<<20, capacity.FurtherCopyLimit)
 		c.waitUntilMirrorComplete()
 	})
 }

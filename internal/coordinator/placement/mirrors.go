@@ -49,7 +49,7 @@ func (n *candidate) isReachedBy(owner *candidate) bool {
 func (b *Batch) canStoreMirrorCopy(n *candidate, record *wire.GroupRecord) bool {
 	mirrors := n.sumLoad(wire.Role_ROLE_MIRROR).AddLoad(b.fleet.GetGroupLoad(record.GetId()))
 	fill := b.getFill(n, nil) + float64(mirrors.DataBytes)/n.getCapacity()
-	return fill <= capacity.GetMirrorCopyLimit(n.Status.GetHasEvictedMirrorCopy()).GetFraction()
+	return fill <= capacity.FurtherCopyLimit.GetFraction()
 }
 
 // MustLeaveDomain reports whether the node called name is a mirror in its owner's failure domain that

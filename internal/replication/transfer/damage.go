@@ -40,6 +40,13 @@ func (g *Group) GetDamage() *wire.Damage {
 	return &wire.Damage{BlockCount: max(g.damage.blockCount, uint64(len(extents))), AwaitedNodes: awaited}
 }
 
+// AwaitsRepairFrom reports whether node may have the last good copy of a block of any replica.
+func (m *Manager) AwaitsRepairFrom(node string) bool {
+	return slices.ContainsFunc(m.repairs.groups, func(g *Group) bool {
+		return slices.Contains(g.GetDamage().GetAwaitedNodes(), node)
+	})
+}
+
 func (g *Group) listOtherNodes() []string {
 	if g.getRecord() == nil {
 		return nil

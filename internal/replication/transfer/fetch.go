@@ -90,7 +90,7 @@ func (m *Manager) startRecoveryFetch(fetch *wire.GroupFetch) *fetchJob {
 	if g != nil {
 		g.replica.StoreMirrorTail()
 	}
-	if g == nil || g.getCompleteEnd() >= store.Sequence(fetch.Fork) {
+	if g == nil || g.hasOverwrittenFork(fetch) || g.getCompleteEnd() >= store.Sequence(fetch.Fork) {
 		return nil
 	}
 	currentJob := &g.fetch.recoveryJob
@@ -135,6 +135,8 @@ func (m *Manager) startRecoveryFetch(fetch *wire.GroupFetch) *fetchJob {
 // describeFetch judges by the replica, since job may have been started for another fork.
 func (m *Manager) describeFetch(fetch *wire.GroupFetch, job *fetchJob) *wire.GroupResult {
 	switch g := m.findCandidate(fetch); {
+	case g != nil && g.hasOverwrittenFork(fetch):
+		return &wire.GroupResult{Error: fmt.Sprintf("node %s has overwritten the state at sequence %d", m.options.NodeName, fetch.Fork)}
 	case g != nil && g.getCompleteEnd() >= store.Sequence(fetch.Fork):
 		return &wire.GroupResult{}
 	case g == nil || job == nil:

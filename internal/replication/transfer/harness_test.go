@@ -229,7 +229,7 @@ func (*testNode) ScheduleConfirmation()                {}
 func (*testNode) ReportDamage()                        {}
 func (*testNode) StoreMirrorTail()                     {}
 func (*testNode) GetCatchUpFreeBytes() int64           { return 0 }
-func (*testNode) HasDrill() bool                       { return false }
+func (*testNode) CanUnpinRanges() bool                 { return true }
 func (*testNode) GetMaxPieceBytes() int                { return BackfillCommitBytes }
 func (*testNode) IsOwnerSuspected(time.Duration) bool  { return false }
 

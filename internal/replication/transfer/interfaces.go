@@ -118,7 +118,8 @@ type ReplicaReader interface {
 	) ([]*store.Record, error)
 	// GetScanHorizon returns the last sequence that may hide a version from a scan through end.
 	GetScanHorizon(end store.Sequence) store.Sequence
-	// GetKnownProtection assumes nothing of a standby without a confirmation. It requires an owner.
+	// GetKnownProtection assumes nothing of a standby without a confirmation, and counts no other
+	// follower that is unreachable. It requires an owner.
 	GetKnownProtection() wire.Protection
 	// IsOnlyCopy reports whether the replica is an owner without a complete, reachable follower.
 	IsOnlyCopy() bool
@@ -172,5 +173,7 @@ type PinSet interface {
 	ListPins() []store.Sequence
 	// ListSnapshotPins returns a sorted list.
 	ListSnapshotPins() []store.Sequence
-	HasDrill() bool
+	// CanUnpinRanges reports whether the replica may give up the states at the ends of its ranges, and
+	// no drill or clone would keep their versions. The owner must also report the holes as covered.
+	CanUnpinRanges() bool
 }
