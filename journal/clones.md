@@ -16,7 +16,7 @@ A node that holds the snapshot skips that backfill. `AttachBase` gives its repli
 | A cut below a base's state empties the source's replica. Such a source does not unpin its ranges, so no fork needs that cut. | One tree would hold two histories with the same sequences. |
 | A pin is a base only in the source's epoch of the clone's record, or a later one. | A lossless recovery can cut a pending marker, and log it again with the same sequence. |
 | A pin is a base only if no node with a later record has supplied the replica (`copied_record_version`). | That node may have deleted the snapshot, and the pin then lacks blocks. |
-| A copy that awaits a comparison is no base. | The clone would inherit a difference without the mark. |
+| A copy that awaits a comparison is no base, and a group with a reference copy is no source. | The clone would inherit a difference without the mark. |
 | A pending clone serves no client. It is complete once the remote prefix is whole and the owner has stored the record. | See below. |
 | A pending clone has no failover with a loss. A blocked recovery deletes it. | A forced promotion serves an empty volume. |
 | A rebuild of the quorum leaves no clone pending. | Only the unreachable owner may know that the clone was served, and the planner would delete it. |

@@ -240,6 +240,10 @@ func (c *Coordinator) checkCloneSource(request *epochvolv1.CreateVolumesRequest,
 	case request.SizeBytes != 0 && request.SizeBytes < sizeBytes:
 		return createError(connect.CodeInvalidArgument,
 			"a clone of %s needs at least its size of %s", name, config.ByteSize(sizeBytes))
+	case source.group.record.ReferenceCopy != nil:
+		return createError(connect.CodeFailedPrecondition, "%s cannot be cloned until its copy has matched that on node %s, "+
+			"which may be the only correct one. Start that node if it is down. `epochvol node drain %[2]s --force` abandons its copy",
+			name, source.group.record.ReferenceCopy.Node)
 	case source.group.record.PendingClone != nil:
 		return createError(connect.CodeUnavailable, "%s is a clone that is not served yet", name)
 	case !c.getStatus(source.group, c.getTime()).GetIsServing():

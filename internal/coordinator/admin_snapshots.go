@@ -123,6 +123,7 @@ func (c *Coordinator) ListSnapshots(_ *eventloop.Task, request *epochvolv1.ListS
 					Name: snapshot.Name, Volume: volume.Name, Group: record.Name, Sequence: snapshot.Sequence, SizeBytes: sizeBytes,
 					CreateTime: wire.ConvertTime(snapshot.CreateUnixNanoseconds), Uri: c.formatSnapshotURI(record, volume, snapshot),
 					IsReady: isSnapshotReady(snapshot), Id: snapshot.RequestId, RequiresId: snapshot.RequiresId,
+					OriginalId: snapshot.OriginalId, IsUncompared: record.ReferenceCopy != nil,
 				})
 			}
 		}

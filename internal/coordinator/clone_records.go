@@ -112,7 +112,7 @@ func (c *Coordinator) describeCloneBase(source *cloneSource) *wire.PendingClone 
 	// A follower that has failed to supply a good copy of a block does not list it as damaged.
 	isDamaged := source.group.status.GetDamage() != nil
 	for _, follower := range from.Followers {
-		if isDamaged || from.ReferenceCopy != nil || c.needsComparison(from, follower) {
+		if isDamaged || c.needsComparison(from, follower) {
 			clone.ExcludedNodes = append(clone.ExcludedNodes, follower.Member.Node)
 		}
 	}

@@ -20,7 +20,11 @@ const (
 )
 
 // settlePendingReports gives result to each report of record that awaits the comparison.
+// Without a match, two copies that may differ have served its snapshots, so those get new IDs.
 func settlePendingReports(record *wire.GroupRecord, result wire.CopyComparison) {
+	if result != wire.CopyComparison_COPY_COMPARISON_MATCHED {
+		replaceSnapshotIDs(record)
+	}
 	for _, report := range record.Reports {
 		if report.CopyComparison != wire.CopyComparison_COPY_COMPARISON_PENDING {
 			continue

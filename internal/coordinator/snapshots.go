@@ -1,6 +1,9 @@
 package coordinator
 
 import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"github.com/epochvol/epochvol/internal/wire"
@@ -33,6 +36,18 @@ func planSnapshots(edit *recordEdit, status *wire.GroupStatus, floor uint64) {
 		}
 	}
 	edit.dropEmptySnapshots() // Records of format version 2 can have them.
+}
+
+// replaceSnapshotIDs ends the export name of each listed snapshot of record. Each new ID is a hash
+// of the previous one, so it is as unlikely as a random one to be that of another snapshot.
+func replaceSnapshotIDs(record *wire.GroupRecord) {
+	for _, snapshot := range record.Snapshots {
+		if !snapshot.IsForClones {
+			digest := sha256.Sum256(binary.LittleEndian.AppendUint64(nil, snapshot.RequestId))
+			snapshot.OriginalId, snapshot.RequiresId = cmp.Or(snapshot.OriginalId, snapshot.RequestId), true
+			snapshot.RequestId = binary.LittleEndian.Uint64(digest[:])
+		}
+	}
 }
 
 // dropEmptySnapshots removes each snapshot whose volumes have all been deleted.

@@ -1,6 +1,7 @@
 package csi
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"regexp"
@@ -75,6 +76,7 @@ func isForOtherVolume(snapshot *epochvolv1.Snapshot) bool {
 }
 
 // formatSnapshotHandle returns VOLUME+ID. Both names together could exceed CSI's limit of 128 bytes.
+// A VolumeSnapshot cannot change its handle, so ID is the one at the snapshot's creation.
 func formatSnapshotHandle(snapshot *epochvolv1.Snapshot) string {
-	return fmt.Sprintf("%s+%016x", snapshot.GetVolume(), snapshot.GetId())
+	return fmt.Sprintf("%s+%016x", snapshot.GetVolume(), cmp.Or(snapshot.GetOriginalId(), snapshot.GetId()))
 }

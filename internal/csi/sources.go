@@ -45,6 +45,11 @@ func (c *Controller) getSourceSnapshot(ctx context.Context, handle string) (*epo
 	if len(snapshots) == 0 {
 		return nil, status.Errorf(codes.NotFound, "snapshot %q does not exist", handle)
 	}
+	if snapshots[0].IsUncompared {
+		// This code tells the caller to repeat the call.
+		return nil, status.Errorf(codes.Unavailable, "snapshot %q cannot be copied until the copies of volume %s have been "+
+			"compared after its failover; `epochvol failover show %[2]s` prints the report", handle, snapshots[0].Volume)
+	}
 	return snapshots[0], nil
 }
 

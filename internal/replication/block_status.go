@@ -6,7 +6,7 @@ import (
 )
 
 // ListBases returns the volume's snapshots that are not newer than the handle's. It returns none
-// for a live volume or a drill.
+// for a live volume or a drill. It omits a snapshot whose content may have changed since its backup.
 func (h *Handle) ListBases() (bases []blockio.Base) {
 	if h.snapshotID == 0 {
 		return nil
@@ -14,7 +14,8 @@ func (h *Handle) ListBases() (bases []blockio.Base) {
 	for _, snapshot := range h.group.metadata.Record.Snapshots {
 		sequence := h.group.findSnapshotPin(snapshot.Id)
 		sizeBytes := snapshot.SizeBytesByVolume[uint32(h.volume)]
-		if sizeBytes != 0 && sequence != 0 && !snapshot.IsForClones && sequence <= h.pinnedSequence {
+		isListed := sizeBytes != 0 && sequence != 0 && !snapshot.IsForClones
+		if isListed && snapshot.OriginalId == 0 && sequence <= h.pinnedSequence {
 			base := blockio.Base{Name: snapshot.Name, Sequence: uint64(sequence), SizeBytes: sizeBytes}
 			bases = append(bases, base)
 		}

@@ -16,10 +16,12 @@ func TestBasesAreTheEarlierSnapshotsOfTheVolume(t *testing.T) {
 			{Id: 1, Name: "without-volume"},
 			{Id: 2, Name: "earlier", SizeBytesByVolume: sizes},
 			{Id: 3, Name: "without-marker", SizeBytesByVolume: sizes},
+			{Id: 6, Name: "with-replaced-id", SizeBytesByVolume: sizes, OriginalId: 7},
 			{Id: 5, Name: "later", SizeBytesByVolume: sizes},
 		}},
 		Pins: []*wire.SnapshotPin{
 			{SnapshotId: 1, Sequence: 10}, {SnapshotId: 2, Sequence: 20}, {SnapshotId: 5, Sequence: 50},
+			{SnapshotId: 6, Sequence: 30},
 		},
 	}
 	h := &Handle{group: &group{metadata: metadata}, volume: 1, snapshotID: 4, pinnedSequence: 40}

@@ -4054,8 +4054,13 @@ type Snapshot struct {
 	Uri string `protobuf:"bytes,7,opt,name=uri,proto3" json:"uri,omitempty"`
 	// True once a remote follower holds the snapshot.
 	IsReady bool `protobuf:"varint,8,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
-	// Changes when a name is deleted and created again.
+	// Changes when a name is deleted and created again, and when the content may have changed because
+	// an uncompared copy has served it.
 	Id uint64 `protobuf:"varint,9,opt,name=id,proto3" json:"id,omitempty"`
+	// The ID at its creation, or 0 if that is still `id`.
+	OriginalId uint64 `protobuf:"varint,11,opt,name=original_id,json=originalId,proto3" json:"original_id,omitempty"`
+	// The owner's copy has not been compared with that of the former owner, and may differ from it.
+	IsUncompared bool `protobuf:"varint,12,opt,name=is_uncompared,json=isUncompared,proto3" json:"is_uncompared,omitempty"`
 	// An export name without the ID is refused. It is false only for a snapshot of an earlier release.
 	RequiresId    bool `protobuf:"varint,10,opt,name=requires_id,json=requiresId,proto3" json:"requires_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4153,6 +4158,20 @@ func (x *Snapshot) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *Snapshot) GetOriginalId() uint64 {
+	if x != nil {
+		return x.OriginalId
+	}
+	return 0
+}
+
+func (x *Snapshot) GetIsUncompared() bool {
+	if x != nil {
+		return x.IsUncompared
+	}
+	return false
 }
 
 func (x *Snapshot) GetRequiresId() bool {
@@ -6306,7 +6325,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12.\n" +
 	"\x13requests_per_second\x18\x03 \x01(\x01R\x11requestsPerSecond\x12(\n" +
 	"\x10bytes_per_second\x18\x04 \x01(\x01R\x0ebytesPerSecond\x120\n" +
-	"\x14mean_latency_seconds\x18\x05 \x01(\x01R\x12meanLatencySeconds\"\xa2\x02\n" +
+	"\x14mean_latency_seconds\x18\x05 \x01(\x01R\x12meanLatencySeconds\"\xe8\x02\n" +
 	"\bSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\tR\x06volume\x12\x14\n" +
@@ -6319,6 +6338,9 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x03uri\x18\a \x01(\tR\x03uri\x12\x19\n" +
 	"\bis_ready\x18\b \x01(\bR\aisReady\x12\x0e\n" +
 	"\x02id\x18\t \x01(\x04R\x02id\x12\x1f\n" +
+	"\voriginal_id\x18\v \x01(\x04R\n" +
+	"originalId\x12#\n" +
+	"\ris_uncompared\x18\f \x01(\bR\fisUncompared\x12\x1f\n" +
 	"\vrequires_id\x18\n" +
 	" \x01(\bR\n" +
 	"requiresId\"b\n" +

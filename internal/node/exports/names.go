@@ -47,6 +47,10 @@ func resolveName(name string, group *replication.GroupView) (replication.Target,
 		return target, fmt.Errorf("%w: export name %q lacks the snapshot's ID; `epochvol snapshot uri` prints its URI",
 			nbd.ErrUnknownExport, name)
 	}
+	if isQualified && snapshot.GetOriginalId() != 0 && suffix == wire.QualifySnapshotName(snapshotName, snapshot.OriginalId) {
+		return target, fmt.Errorf("%w: snapshot %s of volume %s has a new ID, because its content may have changed in a failover; "+
+			"`epochvol snapshot uri` prints its URI", nbd.ErrUnknownExport, snapshotName, volume.Name)
+	}
 	if isQualified && snapshot != nil && suffix != wire.QualifySnapshotName(snapshotName, snapshot.RequestId) {
 		return target, fmt.Errorf("%w: snapshot %s of volume %s was deleted and created again; `epochvol snapshot uri` prints its URI",
 			nbd.ErrUnknownExport, snapshotName, volume.Name)
