@@ -4869,3 +4869,17 @@
     - file: internal/coordinator/clone_records.go
       old: "isDamaged := source.group.status.GetDamage() != nil"
       new: "isDamaged := false"
+- name: uncompared-owner-is-cloned
+  rule: A group with a reference copy is no source of a clone
+  test: TestUncomparedOwnerIsClonedOnlyAfterItHasMatched
+  edits:
+    - file: internal/coordinator/admin_clones.go
+      old: "case source.group.record.ReferenceCopy != nil:"
+      new: "case false:"
+- name: snapshot-keeps-id-after-mismatch
+  rule: A snapshot gets a new ID unless the reference copy matches
+  test: TestEachChangeOfDivergentContentReplacesSnapshotIDs
+  edits:
+    - file: internal/coordinator/report_comparison.go
+      old: "\t\treplaceSnapshotIDs(record)\n"
+      new: ""
