@@ -8,11 +8,15 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// A planned move seals a group only once its owner has drained the unconfirmed log. The reported lag
+// A group whose owner serves is sealed only once that owner has drained the unconfirmed log. The reported lag
 // cannot replace that step, since the bandwidth may have fallen after the report.
 
-// After maxDrainTime, every write that was answered before the drain has left the region.
-const maxDrainTime = flow.LossWindow
+const (
+	// After maxDrainTime, every write that was answered before the drain has left the region.
+	maxDrainTime = flow.LossWindow
+	// An owner answers from memory within 0.3 s. A slow node's takeover waits this long for one that does not.
+	drainCallTimeout = time.Second
+)
 
 // drainAndMove runs the moves of owner's groups, each as soon as its log is drained.
 func (c *Coordinator) drainAndMove(task *eventloop.Task, owner *node, moves []*recovery) {
@@ -34,6 +38,26 @@ func (c *Coordinator) drainAndMove(task *eventloop.Task, owner *node, moves []*r
 	}
 }
 
+// drainReplacedOwners drains the owners that still serve, although an operator or their slowness replaces them.
+func (c *Coordinator) drainReplacedOwners(task *eventloop.Task, recoveries []*recovery) {
+	now := c.getTime()
+	var batches nodeBatches[*recovery]
+	for _, r := range listPending(recoveries) {
+		owner := c.findStore(r.record.Owner)
+		isReplaced := r.cause == causePromote && !r.isPreview || r.cause == causeSlowOwner
+		if isReplaced && owner.isReachable(now) && c.getStatus(r.group, now).GetIsServing() {
+			batches.addItem(owner, r)
+		}
+	}
+	batches.runBatches(task, c.awaitDrainedLogs)
+}
+
+func (c *Coordinator) awaitDrainedLogs(task *eventloop.Task, owner *node, moves []*recovery) {
+	for deadline := c.getTime() + maxDrainTime; len(moves) > 0; {
+		_, moves = c.drainLogs(task, owner, moves, deadline)
+	}
+}
+
 // drainLogs makes one call to owner. It returns the moves whose drain has ended or failed, and the others.
 func (c *Coordinator) drainLogs(task *eventloop.Task, owner *node, moves []*recovery, deadline time.Duration) (ended, draining []*recovery) {
 	request := &wire.SealRequest{IsPreview: true, DrainsLog: true}
@@ -41,12 +65,13 @@ func (c *Coordinator) drainLogs(task *eventloop.Task, owner *node, moves []*reco
 		r.group.isBusy = true
 		request.Records = append(request.Records, r.record)
 	}
-	results := c.callSeal(task, owner, request, getSealTimeout(request))
+	results := c.callSeal(task, owner, request, drainCallTimeout+recordTimeout*time.Duration(len(moves)))
 	for index, r := range moves {
-		if results == nil || r.group.isDeleted || r.group.record.Revision != r.record.Revision {
+		// Only a planned move can wait for an owner that does not answer.
+		if results == nil && r.cause.isPlanned() || r.group.isDeleted || r.group.record.Revision != r.record.Revision {
 			r.err = errConflict
 		}
-		if r.err == nil && results[index].IsDraining && c.getTime() < deadline {
+		if r.err == nil && results != nil && results[index].IsDraining && c.getTime() < deadline {
 			draining = append(draining, r)
 		} else {
 			ended = append(ended, r)

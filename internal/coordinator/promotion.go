@@ -61,9 +61,9 @@ func (c *Coordinator) HandOverGroup(task *eventloop.Task, name string, isOwnerSl
 		cause = causeSlowOwner
 	}
 	r := c.newRecovery(g, cause)
-	moves, deadline := []*recovery{r}, c.getTime()+maxDrainTime
-	for draining := moves; !isOwnerSlow && len(draining) > 0; {
-		_, draining = c.drainLogs(task, c.nodes[g.record.Owner.Node], draining, deadline)
+	moves := []*recovery{r}
+	if cause.isPlanned() {
+		c.awaitDrainedLogs(task, c.nodes[g.record.Owner.Node], moves)
 	}
 	c.finishDrainedMoves(task, moves)
 	return r.err

@@ -84,6 +84,7 @@ func (c *Coordinator) recoverGroups(task *eventloop.Task, recoveries []*recovery
 		r.group.isBusy = true
 		r.err = c.checkReachability(r)
 	}
+	c.drainReplacedOwners(task, recoveries)
 	c.sealReplicas(task, recoveries)
 	for _, r := range listPending(recoveries) {
 		r.omitUnansweredWrites()

@@ -1,8 +1,10 @@
 package replication
 
 import (
+	"sort"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/replication/flow"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -12,18 +14,44 @@ import (
 // begin, and the mirror's offer tells the followers. The report only orders transfers: an outdated one
 // delays a record, and never omits it.
 
-// reportHeldReplies follows each attempt to acknowledge writes.
+// findFirstHeldSequence returns the first record whose reply waits, or will wait, for more than the
+// commit and the mirror. It returns 0 if there is none.
+func (o *owner) findFirstHeldSequence(now time.Duration) store.Sequence {
+	next := o.acknowledged + 1
+	switch {
+	case next > o.appended || next <= o.confirmed:
+		return 0
+	case o.lastThrottleTime == now || now-o.getEntry(next).times.appendTime >= tickInterval:
+		return next
+	case o.countBytesBetween(o.acknowledged, o.appended) <= flow.MinWindowBytes:
+		return 0
+	}
+	// The mirror receives a burst before the owner has tried to answer it.
+	s := o.findAdmittingStream()
+	if s.hasBudgetFor(o.appended, now) {
+		return 0
+	}
+	return next + store.Sequence(sort.Search(int(o.appended-next), func(index int) bool {
+		return !s.hasBudgetFor(next+store.Sequence(index), now)
+	}))
+}
+
+// getUrgentEnd returns the last record that may be sent ahead of the fair order. That is the last
+// acknowledged one, but a promoted mirror knows which inherited records were held.
+func (o *owner) getUrgentEnd() store.Sequence {
+	if tail := &o.group.tail; o.confirmed < o.fork && tail.heldEpoch == o.epoch-1 && tail.firstHeldSequence > 0 {
+		return min(o.acknowledged, tail.firstHeldSequence-1)
+	}
+	return o.acknowledged
+}
+
+// reportHeldReplies follows each attempt to acknowledge writes, and each turn of the mirror's stream.
 func (o *owner) reportHeldReplies(now time.Duration) {
 	s := o.mirror
 	if s == nil || s.peer.leaseLink == nil {
 		return
 	}
-	var firstHeld store.Sequence
-	if next := o.acknowledged + 1; next <= o.durable && next > o.confirmed {
-		if o.lastThrottleTime == now || now-o.getEntry(next).times.appendTime >= tickInterval {
-			firstHeld = next
-		}
-	}
+	firstHeld := o.findFirstHeldSequence(now)
 	if firstHeld == s.sentFirstHeld {
 		return
 	}
@@ -55,7 +83,7 @@ func (e *Engine) applyHeldReplies(list *wire.TailList) {
 }
 
 // mustYieldToTailFetch reports whether the stream's next record is inherited, while a node of the
-// follower's region is still fetching answered records. A new owner cannot tell which inherited ones have a reply.
+// follower's region is still fetching answered records. A restarted owner cannot tell which inherited ones have a reply.
 func (s *stream) mustYieldToTailFetch(now time.Duration) bool {
 	o := s.owner
 	if s.position >= o.fork || now-o.inheritedLog.epochStartTime >= LossWindow {

@@ -11,7 +11,7 @@ import (
 )
 
 // A sealed follower discards the log that is in flight, which then crosses the link again. After a fall
-// of the bandwidth, that log can be the whole budget. So before a planned move the owner drains it: the
+// of the bandwidth, that log can be the whole budget. So before a live owner is replaced, it drains that log: the
 // group's writes wait without a sequence until little is unconfirmed. A light group notices nothing.
 
 const (
@@ -55,6 +55,9 @@ func (o *owner) isDraining() bool {
 	now := o.engine.getTime()
 	isDelivering := func(s *stream) bool {
 		return s != nil && s.isFlowing() && s.peer.sender.flow.GetSilence(now) < flow.StallTimeout
+	}
+	if o.confirmed == o.durable && now-o.progressTime >= tickInterval {
+		return false // The rest waits for a slow disk, and no remote follower has a part of it.
 	}
 	// The tail offer that follows a seal uses other sessions than the stalled ones.
 	return o.countBytesBetween(o.confirmed, end) > maxMovedLogBytes && (isDelivering(o.standby) || isDelivering(o.witness))

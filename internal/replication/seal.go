@@ -61,6 +61,9 @@ func (g *group) sealEpoch() {
 	g.metadata.SealedEpoch = record.Epoch
 	g.metadata.SealedEnd = uint64(g.end)
 	bufferedRecords := g.transfer.TakeTailBuffer()
+	if p := e.peers[record.Owner.Node]; g.isRemoteFollower() && p.isSuspected(e.getTime()) && (tailReceiver{g}).IsLogArriving() {
+		e.closeLink(p.accepted[LaneLog]) // A paused owner's kernel would keep sending what the seal discards.
+	}
 	g.keepInterruptedRecord()
 	g.inbound = inboundStream{}
 	g.changeCount++

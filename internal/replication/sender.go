@@ -143,8 +143,8 @@ func (s *sender) collectOverdueStreams(now time.Duration) {
 func (s *sender) appendOverdueEntries(b *batch, limitBytes int) {
 	for len(s.overdue) > 0 && b.weight < limitBytes {
 		next := s.overdue[0]
-		if o := next.owner; next.position >= o.acknowledged || next.mustAwaitLargeRecords() ||
-			!next.takeTurn(b, min(limitBytes-b.weight, int(o.getEndBytes(o.acknowledged)-o.getEndBytes(next.position)))) {
+		if end := next.owner.getUrgentEnd(); next.position >= end || next.mustAwaitLargeRecords() ||
+			!next.takeTurn(b, min(limitBytes-b.weight, int(next.owner.countBytesBetween(next.position, end)))) {
 			s.overdue = s.overdue[1:]
 		}
 	}

@@ -307,6 +307,9 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 		s.catchUpBytes = min(s.catchUpBytes+(len(data)+entryOverheadBytes)/2, flow.MinWindowBytes)
 		appendFragment(fragment, data, record.Buffer)
 	}
+	if s == o.mirror {
+		o.reportHeldReplies(o.engine.getTime())
+	}
 	s.updateShare()
 	return s.position < limit
 }

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"cmp"
+	"flag"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -16,18 +19,68 @@ import (
 
 // In these scenarios no fault is outside the documented bounds, so checkShipped covers every write.
 
-// discardSendBuffers drops what n has sent and its links to other regions have not carried yet, as a
-// crash of its machine does. It requires that no other node of the region uses those links.
-func (c *scenario) discardSendBuffers(n *node) {
-	for _, e := range n.instance.endpoints {
-		latency := c.network.latencies[n.region][e.remote.node.region]
-		e.inFlight = slices.DeleteFunc(e.inFlight, func(p packet) bool { return p.data != nil && p.arrivalTime > c.now+latency })
+var runsAllInterruptions = flag.Bool("all-interruptions", false, "interrupt the owner in each way, under each load, after each delay")
+
+// isQueued reports whether p, which e has sent from east to another region, still waits for the link.
+func (c *scenario) isQueued(e *endpoint, p *packet) bool {
+	to := e.remote.node.region
+	return e.node.region == east && to != east && e.lane != replication.LaneLease && p.data != nil &&
+		p.arrivalTime > c.now+c.network.latencies[east][to]*5/4
+}
+
+// rescheduleQueuedPackets follows a change of the rate or the queues of east's links.
+func (c *scenario) rescheduleQueuedPackets() {
+	type queuedPacket struct {
+		*packet
+		from *endpoint
 	}
-	c.network.idleTimes[n.region] = [regionCount]time.Duration{}
+	var queue []queuedPacket
+	for _, n := range c.nodes {
+		c.changeInstance(n, func(i *instance) {
+			for _, e := range i.endpoints {
+				for index := range e.inFlight {
+					if c.isQueued(e, &e.inFlight[index]) {
+						queue = append(queue, queuedPacket{&e.inFlight[index], e})
+					}
+				}
+			}
+		})
+	}
+	slices.SortStableFunc(queue, func(a, b queuedPacket) int { return cmp.Compare(a.arrivalTime, b.arrivalTime) })
+	c.network.idleTimes[east] = [regionCount]time.Duration{}
+	for _, p := range queue {
+		from, to := p.from.node.host, p.from.remote.node.host
+		delay := c.chooseLatency(from, to) + c.reserveBandwidth(from, to, len(p.data))
+		if p.arrivalTime = c.now + delay; p.packet == &p.from.inFlight[0] {
+			c.scheduleEvent(delay, p.from.deliverNext)
+		}
+	}
+}
+
+// discardSendBuffers drops the queued packets of the selected sessions of the owner, as a crash or a reset does.
+func (c *scenario) discardSendBuffers(isSelected func(*endpoint) bool) {
+	isChanged := false
+	for _, e := range c.owner.instance.endpoints {
+		if count := len(e.inFlight); isSelected(e) {
+			e.inFlight = slices.DeleteFunc(e.inFlight, func(p packet) bool { return c.isQueued(e, &p) })
+			isChanged = isChanged || len(e.inFlight) < count
+		}
+	}
+	if isChanged {
+		c.rescheduleQueuedPackets()
+	}
+}
+
+func isAnySession(*endpoint) bool { return true }
+
+// reduceBandwidthToASixteenth also slows what is already queued.
+func (c *scenario) reduceBandwidthToASixteenth() {
+	c.network.wanBytesPerSecond /= 16
+	c.rescheduleQueuedPackets()
 }
 
 func (c *scenario) crashOwner(outageDuration time.Duration) {
-	c.discardSendBuffers(c.owner)
+	c.discardSendBuffers(isAnySession)
 	c.owner.killProcess()
 	c.beginOutage(c.owner, outageDuration)
 }
@@ -42,16 +95,23 @@ var ownerInterruptions = map[string]func(*scenario){
 	"kill":    func(c *scenario) { c.crashOwner(untilEnd) },
 	"restart": func(c *scenario) { c.crashOwner(300 * time.Millisecond) },
 	"power loss": func(c *scenario) {
-		c.discardSendBuffers(c.owner)
+		c.discardSendBuffers(isAnySession)
 		c.owner.cutPower()
 		c.beginOutage(c.owner, untilEnd)
 	},
 	"pause": func(c *scenario) {
 		c.markNodeStopped(c.owner, untilEnd)
 		c.pauseProcess(c.owner.instance.process, untilEnd)
+		c.tasks.SpawnTask(func(task *eventloop.Task) { // The kernel still sends, and obeys a reset.
+			for endTime := c.now + lossWindow; c.now < endTime; task.SleepFor(40 * time.Millisecond) {
+				c.discardSendBuffers(func(e *endpoint) bool { return e.remote.isClosed })
+			}
+		})
 	},
 	"termination": func(c *scenario) { c.terminateNode(c.owner, time.Second) },
 	"handover":    func(c *scenario) { c.startOwnerChange("handover") },
+	"takeover":    func(c *scenario) { c.startOwnerChange("takeover") },
+	"promotion":   func(c *scenario) { c.startOwnerChange("promotion") },
 	"switchover":  func(c *scenario) { c.startOwnerChange("switchover") },
 }
 
@@ -71,12 +131,12 @@ func (c *scenario) prepareMirroredLinks(bytesPerSecond, volumeCount int) (connec
 			})
 		}
 		if c.group.record.Owner.Node == c.owner.name {
-			c.waitUntilMirrorComplete()
 			c.connectToOwner()
 			connections = append(connections, c.connection)
 		}
 	}
 	c.group, c.connection = first, connections[0]
+	c.waitUntilMirrorComplete()
 	c.network.wanBytesPerSecond, c.maxDiskLatency = bytesPerSecond, time.Millisecond
 	c.task.SleepFor(2 * lossWindow)
 	return connections
@@ -132,7 +192,7 @@ func TestLossWindowHoldsThroughEachInterruptionOfTheOwner(t *testing.T) {
 			connections := c.prepareMirroredLinks(fastLinkBytesPerSecond, 1)
 			c.startClosedLoop(connections[0], 64, warmUpTime+time.Second)
 			c.task.SleepFor(warmUpTime)
-			c.network.wanBytesPerSecond /= 16
+			c.reduceBandwidthToASixteenth()
 			return connections
 		},
 		"four volumes": func(c *scenario) []*connection {
@@ -141,14 +201,23 @@ func TestLossWindowHoldsThroughEachInterruptionOfTheOwner(t *testing.T) {
 				c.startClosedLoop(writing, 16, warmUpTime+time.Second)
 			}
 			c.task.SleepFor(warmUpTime)
-			c.network.wanBytesPerSecond /= 16
+			c.reduceBandwidthToASixteenth()
+			return connections
+		},
+		"forty volumes": func(c *scenario) []*connection {
+			connections := c.prepareMirroredLinks(fastLinkBytesPerSecond, 40)
+			for _, writing := range connections {
+				c.startClosedLoop(writing, 3, warmUpTime+time.Second)
+			}
+			c.task.SleepFor(warmUpTime)
+			c.reduceBandwidthToASixteenth()
 			return connections
 		},
 		"burst beside a steady volume": func(c *scenario) []*connection {
 			connections := c.prepareMirroredLinks(fastLinkBytesPerSecond, 4)
 			c.startClosedLoop(connections[0], 4, warmUpTime+time.Second)
 			c.task.SleepFor(warmUpTime)
-			c.network.wanBytesPerSecond /= 16
+			c.reduceBandwidthToASixteenth()
 			for _, writing := range connections[1:] {
 				c.startClosedLoop(writing, 64, time.Second)
 			}
@@ -156,9 +225,17 @@ func TestLossWindowHoldsThroughEachInterruptionOfTheOwner(t *testing.T) {
 			return connections
 		},
 	}
+	worstDelays := map[string]time.Duration{
+		"minimum budget": 2500 * time.Millisecond, "one volume": 500 * time.Millisecond, "four volumes": 500 * time.Millisecond,
+		"forty volumes": 500 * time.Millisecond, "burst beside a steady volume": 0,
+	}
 	for loadName, startLoad := range loads {
 		for name, interruptOwner := range ownerInterruptions {
 			for _, delay := range []time.Duration{0, 500 * time.Millisecond, 2500 * time.Millisecond} {
+				isWorstCase := delay == worstDelays[loadName] && (loadName != "forty volumes" || name == "power loss" || name == "pause")
+				if !isWorstCase && !*runsAllInterruptions {
+					continue
+				}
 				t.Run(fmt.Sprint(loadName, ", ", name, " after ", delay), func(t *testing.T) {
 					runScenario(t, 2, time.Minute, func(c *scenario) {
 						connections := startLoad(c)
