@@ -26,7 +26,8 @@ func main() {
 		Use: "epochvol-csi", Short: "The Kubernetes driver of epochvol", Version: buildinfo.GetVersion(),
 		SilenceUsage: true, SilenceErrors: true, CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
-	root.AddCommand(newControllerCommand(logger), newNodeCommand(logger), newRecoveryCommand(logger), newWaitCommand())
+	root.AddCommand(newControllerCommand(logger), newNodeCommand(logger), newRecoveryCommand(logger))
+	root.AddCommand(newWaitCommand(), newShutdownUnitCommand(logger))
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "epochvol-csi:", err)
 		os.Exit(1)

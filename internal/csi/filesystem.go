@@ -2,8 +2,12 @@ package csi
 
 import (
 	"cmp"
+	"fmt"
+	"os"
 	"slices"
+	"unsafe"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -14,6 +18,9 @@ const defaultFilesystemType = "ext4"
 
 // e2fsckUncorrectedStatus is the lowest exit status of e2fsck with errors that it did not correct.
 const e2fsckUncorrectedStatus = 4
+
+// ext4ResizeRequest is the ioctl EXT4_IOC_RESIZE_FS, whose argument is the new number of blocks.
+const ext4ResizeRequest = 0x40086610
 
 var filesystems = map[string]struct {
 	minBytes uint64
@@ -60,11 +67,35 @@ func checkFilesystemType(actualType, requestedType string) error {
 }
 
 // growFilesystem extends the filesystem that is mounted for writing at mountPath to its device's size.
-func growFilesystem(filesystemType, devicePath, mountPath string) (err error) {
+func growFilesystem(filesystemType, devicePath, mountPath string) error {
 	if filesystemType == "xfs" {
-		_, err = blockformat.RunProgram("xfs_growfs", "-d", mountPath)
-	} else {
-		_, err = blockformat.RunProgram("resize2fs", devicePath)
+		_, err := blockformat.RunProgram("xfs_growfs", "-d", mountPath)
+		return err
 	}
-	return err
+	if err := growExt4(devicePath, mountPath); err != nil {
+		return fmt.Errorf("grow the ext4 of %s at %s: %w", devicePath, mountPath, err)
+	}
+	return nil
+}
+
+// growExt4 does not run resize2fs, which uses the device's first mount even if that is read-only.
+func growExt4(devicePath, mountPath string) error {
+	sizeBytes, err := blockformat.ReadDeviceSize(devicePath)
+	if err != nil {
+		return err
+	}
+	directory, err := os.Open(mountPath)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	var counts unix.Statfs_t
+	if err := unix.Fstatfs(int(directory.Fd()), &counts); err != nil {
+		return err
+	}
+	blockCount := uint64(sizeBytes / counts.Bsize)
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, directory.Fd(), ext4ResizeRequest, uintptr(unsafe.Pointer(&blockCount))); errno != 0 {
+		return errno
+	}
+	return nil
 }

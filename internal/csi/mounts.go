@@ -26,6 +26,8 @@ type mount struct {
 	isReadOnly     bool
 }
 
+func (m mount) isWritable() bool { return !m.isReadOnly }
+
 // listMounts reads only the mount table, because stat(2) fails or blocks on a failed filesystem.
 func listMounts(isSelected func(mount) bool) (mounts []mount, _ error) {
 	entries, err := mountinfo.GetMounts(nil)

@@ -153,7 +153,7 @@ func (n *Node) mountVolume(ctx context.Context, handle Handle, request *spec.Nod
 	if err := mountFilesystem(filesystemType, plaintext.DevicePath, request.TargetPath, filesystem.MountFlags); err != nil {
 		return err
 	}
-	if len(others) == 0 && !isReadOnlyRequest(request) {
+	if !slices.ContainsFunc(others, mount.isWritable) && !isReadOnlyRequest(request) {
 		// A failover can lose the growth of a filesystem that Kubernetes has recorded as complete.
 		if err := growFilesystem(filesystemType, plaintext.DevicePath, request.TargetPath); err != nil {
 			n.logger.Warn("growing the filesystem failed", "volume", handle, "error", err)
@@ -258,7 +258,7 @@ func (n *Node) NodeExpandVolume(
 	if err != nil {
 		return nil, err
 	}
-	index := slices.IndexFunc(mounts, func(listed mount) bool { return !listed.isReadOnly })
+	index := slices.IndexFunc(mounts, mount.isWritable)
 	if index < 0 {
 		return nil, status.Errorf(codes.FailedPrecondition, "volume %s is mounted only for reading", handle.Name)
 	}

@@ -43,6 +43,7 @@ spec:
           env: [{name: EPOCHVOL_ATTACHMENT_DIR, value: /state/attachments}]
           securityContext: {privileged: true}
           resources: {requests: {cpu: 200m, memory: 128Mi}}
+          lifecycle: {postStart: {exec: {command: [epochvol-csi, start-shutdown-unit]}}}
           # A rollout stops at the first node on which the new process does not answer.
           startupProbe: {exec: {command: [epochvol, attachment, list]}, periodSeconds: 5, timeoutSeconds: 10, failureThreshold: 24}
           volumeMounts:
