@@ -23,6 +23,7 @@ type Node struct {
 	attachmentDirectory string
 	logger              *slog.Logger
 	locks               volumeLocks
+	rawDevices          rawDevices
 }
 
 // NewNode returns the service of the node name, on which `attachment serve` uses attachmentDirectory.
@@ -120,6 +121,22 @@ func (n *Node) mountVolume(ctx context.Context, handle Handle, request *spec.Nod
 	if err != nil {
 		return err
 	}
+	file, err := openDevice(attachment)
+	if err != nil {
+		return err
+	}
+	err = n.mountOpenDevice(ctx, handle, attachment, request, key)
+	if err == nil && request.VolumeCapability.GetBlock() != nil {
+		n.rawDevices.keepOpen(handle.Name, request.TargetPath, file)
+	} else {
+		_ = file.Close() // It was only read.
+	}
+	return err
+}
+
+func (n *Node) mountOpenDevice(
+	ctx context.Context, handle Handle, attachment attach.Status, request *spec.NodePublishVolumeRequest, key []byte,
+) error {
 	others, err := listDeviceMounts(attachment.Device)
 	if err != nil {
 		return err

@@ -88,6 +88,9 @@ func (n *Node) attachVolume(ctx context.Context, handle Handle, isEncrypted bool
 // detachUnusedVolume releases the volume unless its present device is mounted. A mount of an
 // earlier device, which has failed, does not count.
 func (n *Node) detachUnusedVolume(ctx context.Context, handle Handle) error {
+	if err := n.rawDevices.closeUnmounted(handle.Name); err != nil {
+		return err
+	}
 	attachment, err := n.getAttachment(ctx, handle.Name)
 	if err == nil {
 		err = closeUnusedMappings(handle.Name, attachment.Device)

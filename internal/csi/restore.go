@@ -129,6 +129,10 @@ func (c *Controller) copySnapshot(ctx context.Context, source *epochvolv1.Snapsh
 		return err
 	}
 	defer reader.Close()
+	// The reader has opened a name. That was the name of source throughout only if source still exists.
+	if _, err := c.getSourceSnapshot(ctx, formatSnapshotHandle(source)); err != nil {
+		return err
+	}
 	copies, ctx := errgroup.WithContext(ctx)
 	copies.SetLimit(maxCopyChunkCount / 2) // One stalled restore does not stop the others.
 	err = reader.VisitChanges(ctx, func(start, length int64) error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"time"
 
 	corev1 "k8s.io/api/core/v1"
 	policyv1 "k8s.io/api/policy/v1"
@@ -22,8 +23,7 @@ var eventReasons = map[actionKind]string{
 	actionRecordRegion: "VolumePlacement",
 }
 
-// executeAction is safe to repeat. Each change of a pod is conditional on its UID, because the
-// replacement of a StatefulSet's pod has the same name.
+// executeAction is safe to repeat.
 func (c *Controller) executeAction(ctx context.Context, next action) error {
 	isFencing := next.kind == actionForceDelete || next.kind == actionRelease
 	if isFencing {
@@ -77,9 +77,12 @@ func (c *Controller) changeObject(ctx context.Context, next action) error {
 	case actionEvict:
 		return c.api.PolicyV1().Evictions(next.pod.Namespace).Evict(ctx, &policyv1.Eviction{
 			ObjectMeta:    metav1.ObjectMeta{Namespace: next.pod.Namespace, Name: next.pod.Name},
-			DeleteOptions: metav1.NewPreconditionDeleteOptions(string(next.pod.UID)),
+			DeleteOptions: &metav1.DeleteOptions{Preconditions: createPreconditions(next.pod)},
 		})
 	case actionDelete:
+		if next.refusal != nil {
+			c.refusals.addRefusal(*next.refusal, time.Now())
+		}
 		return c.deletePod(ctx, next.pod, gracePeriodSeconds)
 	case actionForceDelete:
 		return c.deletePod(ctx, next.pod, 0)
@@ -100,9 +103,15 @@ func (c *Controller) changeObject(ctx context.Context, next action) error {
 	return nil
 }
 
+// createPreconditions protects a pod that has changed since the informer saw it, as by succeeding, and
+// the replacement of a StatefulSet's pod, which has the same name.
+func createPreconditions(pod *corev1.Pod) *metav1.Preconditions {
+	return &metav1.Preconditions{UID: &pod.UID, ResourceVersion: &pod.ResourceVersion}
+}
+
 func (c *Controller) deletePod(ctx context.Context, pod *corev1.Pod, gracePeriodSeconds int64) error {
 	return c.api.CoreV1().Pods(pod.Namespace).Delete(ctx, pod.Name, metav1.DeleteOptions{
-		GracePeriodSeconds: &gracePeriodSeconds, Preconditions: metav1.NewUIDPreconditions(string(pod.UID)),
+		GracePeriodSeconds: &gracePeriodSeconds, Preconditions: createPreconditions(pod),
 	})
 }
 

@@ -75,6 +75,7 @@ type Controller struct {
 	leaseAPI  kubernetes.Interface
 	recorder  record.EventRecorder
 	informers *informers
+	refusals  refusals
 	// latestState is that of the last pass, or nil before the first.
 	latestState atomic.Pointer[state]
 }
@@ -145,6 +146,7 @@ func (c *Controller) runLeader(ctx context.Context, certificatePEM []byte) {
 	for clock.SleepFor(ctx, passInterval) { // The first interval lets the API servers see the registration.
 		s := c.informers.readState()
 		s.webhookStartTime, s.volumes = webhookStartTime, c.listVolumes(ctx, s)
+		s.refusals = c.refusals.listRefusals(time.Now())
 		c.latestState.Store(s)
 		for _, next := range actions.startDueActions(c.planConfirmedActions(ctx, s), time.Now()) {
 			go func() {

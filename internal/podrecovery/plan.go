@@ -17,6 +17,8 @@ import (
 const (
 	// skewTimeout covers the delay between a change of an attachment and that of its pod's status.
 	skewTimeout = 10 * time.Second
+	// completionTimeout covers a renewal of a node's Lease, and then the kubelet's next report of its pods.
+	completionTimeout = leaseTimeout + skewTimeout
 	// deletionTimeout is how long a live node has to remove a pod, or release a volume, whose mount has failed.
 	deletionTimeout = 30 * time.Second
 	// schedulingTimeout is how long a pod waits for a node in its volume's region.
@@ -56,6 +58,8 @@ type action struct {
 	fences    []fence
 	device    *deviceRecord
 	placement placement
+	// refusal is recorded before actionDelete, unless it is nil.
+	refusal *refusal
 	// message is the text of an Event, or empty.
 	message string
 }
@@ -134,7 +138,9 @@ func (p *planner) planPlacement(pod *corev1.Pod, volumes []podVolume) {
 	case isGated(pod):
 		next.placement.Region = p.chooseRegion(pod, volumes)
 		_, hasOwnSelector := pod.Spec.NodeSelector[corev1.LabelTopologyRegion]
-		next.placement.HasSelector = next.placement.Region != "" && !hasOwnSelector
+		// A refused pod still records the region, so that it is evicted only after a move.
+		_, isRefused := p.refusals[createRefusal(pod, next.placement.Region)]
+		next.placement.HasSelector = next.placement.Region != "" && !hasOwnSelector && !isRefused
 		next.message = describeSeparateGroups(volumes)
 	case isRecorded:
 		next.placement = recorded
@@ -175,7 +181,7 @@ func describeSeparateGroups(volumes []podVolume) string {
 }
 
 // describeMountFailure returns "" unless a mount of pod has failed. delay is that of action.
-func describeMountFailure(pod *corev1.Pod, volumes []podVolume) (cause string, delay time.Duration) {
+func (s *state) describeMountFailure(pod *corev1.Pod, volumes []podVolume) (cause string, delay time.Duration) {
 	recorded, _ := decodePlacement(pod)
 	host := csi.GetHostName(pod.Spec.NodeName)
 	// A rebuild of the quorum leaves the ID 0 in each attachment that it has fenced.
@@ -190,7 +196,14 @@ func describeMountFailure(pod *corev1.Pod, volumes []podVolume) (cause string, d
 			cause = fmt.Sprintf("Volume %s is no longer attached to node %s", used.volume.Name, pod.Spec.NodeName)
 		}
 	}
-	return cause, skewTimeout
+	if pod.Spec.RestartPolicy != corev1.RestartPolicyNever && pod.Spec.RestartPolicy != corev1.RestartPolicyOnFailure {
+		return cause, skewTimeout
+	}
+	// A kubelet releases the volumes of a pod that has completed, even while it cannot report that.
+	if s.leases[pod.Spec.NodeName] == leaseSilent {
+		return "", 0
+	}
+	return cause, completionTimeout
 }
 
 // isReplaceable reports whether a workload controller creates another pod, which may run elsewhere.
@@ -208,7 +221,7 @@ func (p *planner) planReplacement(pod *corev1.Pod, volumes []podVolume) {
 		p.planUnscheduledPod(pod, volumes)
 		return
 	}
-	cause, delay := describeMountFailure(pod, volumes)
+	cause, delay := p.describeMountFailure(pod, volumes)
 	isUnreachable := cause != "" && p.isNodeSilent(nodeName)
 	if cause == "" && p.isNodeLost(nodeName) && (isTerminating || !staysOnLostNode(pod)) {
 		cause, delay, isUnreachable = fmt.Sprintf("Node %s is unreachable", nodeName), 0, true
@@ -273,20 +286,24 @@ func (p *planner) planUnscheduledPod(pod *corev1.Pod, volumes []podVolume) {
 	if !recorded.HasSelector || !isReplaceable(pod) || pod.DeletionTimestamp != nil {
 		return
 	}
-	// The scheduler also refuses a pod while its claim is unbound, or another pod has that.
-	isUnusable := func(used podVolume) bool {
-		return used.persistentVolume == nil || len(p.users[used.handle]) > 0
-	}
 	if p.chooseRegion(pod, volumes) != recorded.Region {
 		message := fmt.Sprintf("Region %s no longer has both the pod's volume and a node for it", recorded.Region)
 		p.actions = append(p.actions, action{kind: actionDelete, delay: skewTimeout, pod: pod, message: message})
-	} else if isUnschedulable(pod) && !slices.ContainsFunc(volumes, isUnusable) {
-		p.actions = append(p.actions, action{
-			kind: actionRecordRegion, delay: schedulingTimeout, persistentVolume: volumes[0].persistentVolume,
-			placement: placement{Region: recorded.Region},
-			message:   fmt.Sprintf("No node of region %s fits the pod, so its replacement may run in any region", recorded.Region),
-		})
+		return
 	}
+	if !isUnschedulable(pod) || slices.ContainsFunc(volumes, p.isBlockingScheduler) {
+		return
+	}
+	next := action{
+		delay:   schedulingTimeout,
+		message: fmt.Sprintf("No node of region %s fits the pod, so its replacement may run in any region", recorded.Region),
+	}
+	if first := volumes[0]; first.persistentVolume == nil || isEphemeral(pod, first) {
+		next.kind, next.pod, next.refusal = actionDelete, pod, new(createRefusal(pod, recorded.Region))
+	} else {
+		next.kind, next.persistentVolume, next.placement.Region = actionRecordRegion, first.persistentVolume, recorded.Region
+	}
+	p.actions = append(p.actions, next)
 }
 
 // planRegionReset lets the pod of volume, which may be nil, follow it again after a move or a failover.

@@ -144,6 +144,19 @@ var changes = map[string]func(*fixture){
 	"rebooted":    func(f *fixture) { f.volume.Attachments[0].BootId = 4 },
 	"rebuilt":     func(f *fixture) { f.volume.Attachments[0].Id = 0 },
 	"reinstalled": func(f *fixture) { f.nodes["east"].Status.NodeInfo.MachineID = "second" },
+	"job":         func(f *fixture) { f.pod.Spec.RestartPolicy = corev1.RestartPolicyNever },
+	"single-pod": func(f *fixture) {
+		f.claim.Spec.AccessModes = []corev1.PersistentVolumeAccessMode{corev1.ReadWriteOncePod}
+	},
+	"running-user": func(f *fixture) { f.pods = append(f.pods, newFixture().pod) },
+	"late-binding": func(f *fixture) {
+		f.claim.Spec.VolumeName, f.classes["epochvol"].Parameters[csi.RegionParameter] = "", "east"
+		f.classes["epochvol"].VolumeBindingMode = new(storagev1.VolumeBindingWaitForFirstConsumer)
+	},
+	"immediate": func(f *fixture) { f.classes["epochvol"].VolumeBindingMode = new(storagev1.VolumeBindingImmediate) },
+	"ephemeral": func(f *fixture) {
+		f.claim.OwnerReferences = []metav1.OwnerReference{{UID: f.pod.UID, Controller: new(true)}}
+	},
 	"successor": func(f *fixture) {
 		successor := f.pod.DeepCopy()
 		successor.Annotations[placementName] = fmt.Sprintf(`{"region":%q,"generations":{"db":%d}}`, f.volume.Region, f.volume.Generation)
@@ -267,6 +280,17 @@ func TestPlanActions(t *testing.T) {
 		"failover sibling":                        "delete, warn after 30s",
 		"failover sibling sibling-released":       "delete, force-delete fencing east fencing east after 30s",
 		"failover sibling east-silent":            "force-delete fencing east fencing east",
+
+		// The pod may have completed.
+		"detached job":                          "delete after 30s, force-delete fencing east after 1m0s",
+		"detached job east-silent":              "",
+		"detached job east-silent east-unknown": "force-delete fencing east",
+		"failover job east-silent":              "force-delete fencing east",
+
+		// Only some claims are the scheduler's reason.
+		"unschedulable running-user":            "record-region east after 20s",
+		"unschedulable running-user single-pod": "",
+		"unschedulable late-binding immediate":  "",
 
 		// Two PersistentVolumes name the volume.
 		"successor alias east-silent": "",

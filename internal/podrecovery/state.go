@@ -62,7 +62,8 @@ type state struct {
 	classes           map[string]*storagev1.StorageClass
 	nodes             map[string]*corev1.Node
 	// leases is by node name.
-	leases map[string]leaseState
+	leases   map[string]leaseState
+	refusals map[refusal]time.Time
 	// webhookStartTime is when this leader began to gate new pods.
 	webhookStartTime time.Time
 	// volumes was listed after the other fields were read. It is nil if no epochvol controller has answered.
@@ -152,6 +153,20 @@ func getOwnerRegion(volumes []podVolume) (region string) {
 		region = cmp.Or(region, used.region)
 	}
 	return region
+}
+
+// isEphemeral reports whether the claim of used ends with pod.
+func isEphemeral(pod *corev1.Pod, used podVolume) bool {
+	return ephemeral.VolumeIsForPod(pod, used.claim) == nil
+}
+
+// isBlockingScheduler reports whether the claim of used keeps the scheduler from choosing any node.
+func (p *planner) isBlockingScheduler(used podVolume) bool {
+	if used.persistentVolume == nil {
+		mode := p.classes[storagehelpers.GetPersistentVolumeClaimClass(used.claim)].VolumeBindingMode
+		return mode == nil || *mode != storagev1.VolumeBindingWaitForFirstConsumer
+	}
+	return slices.Contains(used.claim.Spec.AccessModes, corev1.ReadWriteOncePod) && len(p.users[used.handle]) > 0
 }
 
 func isUnschedulable(pod *corev1.Pod) bool {

@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	spec "github.com/container-storage-interface/spec/lib/go/csi"
@@ -60,5 +61,38 @@ func TestCSIRefusesOtherParametersAndSharedSnapshot(t *testing.T) {
 	requireSuccess(t, err)
 	if status.Code(deletionErr) != codes.FailedPrecondition || len(after.Entries) != 2 {
 		t.Errorf("the deletion returned %v and left %v, expected %s and 2 snapshots", deletionErr, after, codes.FailedPrecondition)
+	}
+}
+
+// The paused nodes of the group delay the copy, which has already resolved its snapshot's handle.
+func TestCSIRestoresNoLaterSnapshotOfSameName(t *testing.T) {
+	c, ctx := startCluster(t), t.Context()
+	admin := c.openClient()
+	controller := csi.NewController(admin, getOrdersGroup)
+	c.createVolume("source", "16MiB", "west", "--standby", "north")
+	c.createVolume("sibling", "16MiB", "east", "--group", "shop.orders")
+	c.waitUntilProtected()
+	c.runCommand("snapshot", "create", "source", "nightly")
+	listing, err := controller.ListSnapshots(ctx, &spec.ListSnapshotsRequest{})
+	requireSuccess(t, err)
+	source, sibling := createSnapshotSource(listing.Entries[0].Snapshot.SnapshotId), c.getVolume("sibling")
+	c.runLocal("pause", sibling.Node, sibling.MirrorNode)
+	results := make(chan error, 1)
+	go func() {
+		_, err := controller.CreateVolume(ctx, createClaimRequest("restored", 16*mebibyte, source, inOrdersGroup...))
+		results <- err
+	}()
+	waitUntil(t, "the copy attaches its volume", func() error {
+		volume, err := admin.GetVolume(ctx, "restored")
+		if err == nil && len(volume.Attachments) == 0 {
+			return errors.New("the volume has no attachment")
+		}
+		return err
+	})
+	c.runCommand("snapshot", "delete", "source", "nightly", "--yes")
+	c.runCommand("snapshot", "create", "source", "nightly")
+	c.runLocal("resume", sibling.Node, sibling.MirrorNode)
+	if err := <-results; status.Code(err) != codes.NotFound {
+		t.Errorf("the restore of a replaced snapshot returned %v, expected %s", err, codes.NotFound)
 	}
 }
