@@ -21,11 +21,9 @@ func openDevice(attachment attach.Status) (*os.File, error) {
 	if err != nil {
 		return nil, status.Errorf(codes.Unavailable, "open the device of volume %s: %v", attachment.Name, err)
 	}
-	devices, err := device.ListDevices()
-	for _, listed := range devices {
-		if listed.GetPath() == attachment.Device && listed.Identity.Name == attachment.Name {
-			return file, nil
-		}
+	found, err := device.FindDevice(attachment.Device, attachment.Name)
+	if found != nil {
+		return file, nil
 	}
 	_ = file.Close() // It was only read.
 	return nil, cmp.Or(err,

@@ -2,7 +2,7 @@
 
 **Found by** reading the code, for an independent test's lead that a stale informer of pods could cause a fence.
 
-**How it showed.** Only in a unit test. When the watch of the Leases stalls, the Lease that was renewed first reaches 20 s up to 10 s before the last. In between, one node is silent while another counts as steadily renewed, which permits a fence.
+**How it showed.** A later test confirmed the lead: after an outage of its API server, the controller fenced a running pod that its cache lacked. The second case showed only in a unit test. When the watch of the Leases stalls, the Lease that was renewed first reaches 20 s up to 10 s before the last. In between, one node is silent while another counts as steadily renewed, which permits a fence.
 
 **Cause.** The cache's age was taken for the Lease's.
 

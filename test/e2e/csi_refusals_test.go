@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/csi"
 )
 
@@ -89,7 +90,8 @@ func TestCSIRestoresNoLaterSnapshotOfSameName(t *testing.T) {
 		}
 		return err
 	})
-	c.runCommand("snapshot", "delete", "source", "nightly", "--yes")
+	_, err = admin.DeleteSnapshot(ctx, &epochvolv1.DeleteSnapshotRequest{Target: "source", Name: "nightly"})
+	requireSuccess(t, err)
 	c.runCommand("snapshot", "create", "source", "nightly")
 	c.runLocal("resume", sibling.Node, sibling.MirrorNode)
 	if err := <-results; status.Code(err) != codes.NotFound {

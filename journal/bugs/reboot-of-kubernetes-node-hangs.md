@@ -1,0 +1,14 @@
+# The reboot of a Kubernetes node hung
+
+**Found by** an independent test of the Kubernetes driver, as [a host's reboot](reboot-hangs-with-mounted-device.md), and then with the server in a scope, as in a pod.
+
+**How it showed.** systemd stopped the container of `attachment serve` before the unmounts. The shutdown had not ended after five minutes.
+
+**Cause.** A container's scope has no order with the mounts or the network.
+
+**Fix.** The container's postStart hook starts a transient unit on the node, after that scope and the network. It runs the shutdown commands of `epochvol-attach.service`.
+Rejected: the kubelet's graceful shutdown, which is off by default; a preStop hook, which systemd does not run; and a server that delays its exit, which cannot keep the network up.
+
+**Cost.** A copy of `epochvol` in `/var/lib/epochvol-csi`. A node without systemd, or one that cannot run that copy, still needs a drain.
+
+**Test.** `TestCSIGrowsBesideReaderAndUnmountsAtReboot`, in a guest with systemd and without a kubelet. The guests with kubelets have no systemd, and show only that the hook does no harm there.
