@@ -18,7 +18,7 @@ func TestCSIGrowsBesideReaderAndUnmountsAtReboot(t *testing.T) {
 	})
 	const directory = "/var/lib/epochvol-csi/attachments"
 	startContainer := func(name string) {
-		h.RunScript(fmt.Sprintf(`rm -f /run/started; systemd-run --scope --unit %s sh -c \
+		h.RunScript(fmt.Sprintf(`modprobe nbd; rm -f /run/started; systemd-run --scope --unit %s sh -c \
 			'epochvol attachment serve --config /etc/epochvol/cluster.yaml --dir %s &
 			epochvol-csi start-shutdown-unit; touch /run/started; wait' >/dev/console 2>&1 &`, name, directory))
 		h.waitForSuccess("[ -e /run/started ] && epochvol attachment list --dir " + directory)
