@@ -4652,6 +4652,38 @@
     - file: internal/csi/snapshots.go
       old: "if snapshot.Group == \"\" {"
       new: "if true {"
+- name: recovery-deletes-changed-pod
+  rule: A pod is deleted only in the version that the plan has seen
+  package: ./internal/podrecovery
+  test: TestDeletionRequiresPlannedVersionOfPod
+  edits:
+    - file: internal/podrecovery/actions.go
+      old: ", ResourceVersion: &pod.ResourceVersion}"
+      new: "}"
+- name: recovery-deletes-completed-pod
+  rule: A missing attachment is no failure while the kubelet cannot report a completion
+  package: ./internal/podrecovery
+  test: TestPlanActions
+  edits:
+    - file: internal/podrecovery/plan.go
+      old: "if s.leases[pod.Spec.NodeName] == leaseSilent {"
+      new: "if false {"
+- name: csi-uses-closed-device
+  rule: The node plugin has a device open while it uses its path
+  package: ./test/e2e
+  test: TestCSIKeepsPathOfFailedDeviceFromOtherVolumes
+  edits:
+    - file: internal/csi/open_devices.go
+      old: "\t\treturn file, nil"
+      new: "\t\treturn file, file.Close()"
+- name: csi-restores-later-snapshot
+  rule: A restore copies only the snapshot with its ID
+  package: ./test/e2e
+  test: TestCSIRestoresNoLaterSnapshotOfSameName
+  edits:
+    - file: internal/csi/restore.go
+      old: "formatSnapshotHandle(source)); err != nil {"
+      new: "formatSnapshotHandle(source)); false {"
 - name: csi-stores-plaintext-without-key
   rule: An encrypted volume is not mounted without its key
   package: ./internal/csi
