@@ -162,7 +162,8 @@ func TestSharedAttachmentFinishesWriteBeforeDisconnection(t *testing.T) {
 
 func TestSharedAttachmentFinishesWriteBeforeDisconnectionAtNextOwner(t *testing.T) {
 	knownissue.ExpectFailure(t, "A change of owner discards the unanswered writes before a shared attachment's DISC",
-		checkWritesBeforeDisconnection(t, false, (*gatedOwner).moveVolume))
+		checkWritesBeforeDisconnection(t, false, (*gatedOwner).moveVolume),
+		"the owner executed 0 of the client's writes")
 }
 
 // writeDuringFaults returns the result of a remote client's write, whose reply each of ten faults loses.
@@ -234,7 +235,7 @@ func TestRemoteClientSurvivesClosedWritersOfItsProxy(t *testing.T) {
 
 func TestRemoteClientSurvivesEightChangesOfOwner(t *testing.T) {
 	knownissue.ExpectFailure(t, "Eight changes of owner in one write disconnect a shared attachment's remote client",
-		writeDuringFaults(t, (*gatedOwner).moveVolume))
+		writeDuringFaults(t, (*gatedOwner).moveVolume), "connection closed before the reply")
 }
 
 func TestSharedAttachmentKeepsOrderAndProgressAtOwnerOfPreviousVersion(t *testing.T) {

@@ -55,5 +55,6 @@ func TestNoAcknowledgementFollowsAPauseAfterTheLastLeaseCheck(t *testing.T) {
 	if byteCount, _ := client.socket.Read(make([]byte, 1)); byteCount > 0 {
 		err = errors.New("the reply was sent after its lease had expired")
 	}
-	knownissue.ExpectFailure(t, "A paused owner can send a late acknowledgement", err)
+	knownissue.ExpectFailure(t, "A paused owner can send a late acknowledgement", err,
+		"the reply was sent after its lease had expired")
 }

@@ -29,5 +29,6 @@ func TestIndexStepReleasesMaintenanceMutexDuringItsRequests(t *testing.T) {
 		l.filesystem.SetFaultInjector(nil)
 		settleStore(t, l.store)
 	}
-	knownissue.ExpectFailure(t, "Garbage collection throttles writers before a slow disk is busy", checkError)
+	knownissue.ExpectFailure(t, "Garbage collection throttles writers before a slow disk is busy", checkError,
+		"holds maintenanceMutex during a disk request")
 }

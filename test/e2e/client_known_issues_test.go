@@ -32,7 +32,8 @@ func TestQemuFailsAtOnceAfterLossyFailover(t *testing.T) {
 	if duration := time.Since(startTime); duration >= reconnectDelay {
 		err = fmt.Errorf("the read failed after %s, although the first reconnection was refused", duration)
 	}
-	knownissue.ExpectFailure(t, "QEMU waits for its reconnect-delay after a lossy failover", err)
+	knownissue.ExpectFailure(t, "QEMU waits for its reconnect-delay after a lossy failover", err,
+		"the read failed after")
 }
 
 func TestExclusiveAttachmentWaitsForWritesBeforeDisconnection(t *testing.T) {

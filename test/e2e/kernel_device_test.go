@@ -242,7 +242,7 @@ func TestKernelDeviceHostCanBeKilledAfterStalledRemoval(t *testing.T) {
 	c.runLocal("pause", "east-1")
 	defer c.runLocal("resume", "east-1")
 	_, err := h.TryScript("epochvol attachment remove db")
-	knownissue.ExpectFailure(t, "An unused device counts as open while its owner is silent", err)
+	knownissue.ExpectFailure(t, "An unused device counts as open while its owner is silent", err, "in use")
 	processID := h.RunScript("systemctl show --value -p MainPID epochvol-attach")
 	h.RunScript("kill -KILL " + processID)
 	h.waitForSuccess("[ ! -e /proc/" + processID + " ]")

@@ -38,7 +38,8 @@ func TestRestartedOwnerServesWithoutAnUnconfirmedLargeWrite(t *testing.T) {
 		c.runLocal("kill", ownerName)
 		c.runLocal("start", ownerName)
 	})
-	knownissue.ExpectFailure(t, "A restart waits for a large write", err)
+	knownissue.ExpectFailure(t, "A restart waits for a large write", err,
+		"expected that it serves before the write's confirmation")
 }
 
 func TestSwitchoverOmitsAnUnconfirmedLargeWrite(t *testing.T) {

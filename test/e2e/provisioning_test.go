@@ -52,5 +52,5 @@ func TestPreallocatedRangeIsWritableOnFullNodes(t *testing.T) {
 	if !errors.Is(err, nbd.ErrNoSpace) {
 		requireSuccess(t, err)
 	}
-	knownissue.ExpectFailure(t, "Write-zeroes with NO_HOLE reserves no space", err)
+	knownissue.ExpectFailure(t, "Write-zeroes with NO_HOLE reserves no space", err, "no space left")
 }

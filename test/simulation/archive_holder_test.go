@@ -191,7 +191,8 @@ func TestLostWritesAreListedWithoutAnyCopy(t *testing.T) {
 		if count := len(response.LostWrites); count != 2 {
 			err = fmt.Errorf("the report lists %d writes, expected 2", count)
 		}
-		knownissue.ExpectFailure(t, "Lost writes are not listed if every copy of them is destroyed", err)
+		knownissue.ExpectFailure(t, "Lost writes are not listed if every copy of them is destroyed", err,
+			"the report lists 0 writes, expected 2")
 	})
 }
 

@@ -398,7 +398,7 @@ func TestFillEndsAlthoughItsSourceIsOverwritten(t *testing.T) {
 		c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
 		c.task.SleepFor(2 * time.Minute)
 		knownissue.ExpectFailure(t, "A clone's fill can wait for space that only its end would free",
-			c.owner.instance.checkBaseReleased(clone))
+			c.owner.instance.checkBaseReleased(clone), "still has the base of")
 		for _, volume := range clone.record.Volumes {
 			c.deleteVolume(volume.Name)
 		}

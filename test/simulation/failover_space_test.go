@@ -191,7 +191,8 @@ func TestFailoverOntoAStandbyThatMissedManyOverwrites(t *testing.T) {
 		if c.group.record.Epoch == 1 {
 			err = errors.New("the group has no owner")
 		}
-		knownissue.ExpectFailure(t, "A failover waits if neither follower has space for what it lacks", err)
+		knownissue.ExpectFailure(t, "A failover waits if neither follower has space for what it lacks", err,
+			"the group has no owner")
 	})
 }
 
@@ -212,7 +213,8 @@ func TestFailoverThatCannotFitFillsNoFollower(t *testing.T) {
 		if c.group.record.Epoch == 1 {
 			err = errors.New("the group has no owner")
 		}
-		knownissue.ExpectFailure(t, "A failover waits if neither follower has space for what it lacks", err)
+		knownissue.ExpectFailure(t, "A failover waits if neither follower has space for what it lacks", err,
+			"the group has no owner")
 		c.witness.instance.store.DeleteReplica(fillerGroup)
 		c.waitUntilTrue("the witness is the owner", func() bool { return c.isOwnedBy(c.witness) })
 	})

@@ -103,7 +103,8 @@ func TestPromotedWitnessAcceptsOverwritesBesideANearlyFullStandby(t *testing.T) 
 		c.blockSessions(nil)
 		c.waitUntilEpoch(2)
 		c.task.SleepFor(lossWindow)
-		knownissue.ExpectFailure(t, "An outdated copy can fill the only follower after a failover", c.writeFirstVolumes(c.group, 15))
+		knownissue.ExpectFailure(t, "An outdated copy can fill the only follower after a failover", c.writeFirstVolumes(c.group, 15),
+			"no space left")
 	})
 }
 
@@ -124,7 +125,7 @@ func TestRelayThatCannotFitLeavesSpaceForOtherGroups(t *testing.T) {
 		c.waitUntilEpoch(2)
 		c.task.SleepFor(lossWindow)
 		knownissue.ExpectFailure(t, "An outdated copy can fill the only follower after a failover",
-			c.writeFirstVolumes(other, len(other.record.Volumes)))
+			c.writeFirstVolumes(other, len(other.record.Volumes)), "no space left")
 		c.blockSessions(nil)
 	})
 }

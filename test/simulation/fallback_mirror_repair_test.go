@@ -153,7 +153,8 @@ func TestDrainOfFirstOwnerEndsWhileHoldersRegionIsFailed(t *testing.T) {
 			}
 			err = errors.New(status.BlockedReason)
 		}
-		knownissue.ExpectFailure(t, "A former mirror's drain waits for a failed region", err)
+		knownissue.ExpectFailure(t, "A former mirror's drain waits for a failed region", err,
+			"its lost writes must first be compared")
 		c.repairCluster()
 		c.waitUntilTrue("the drain has ended", func() bool { return c.fetchNodeStatus(c.owner).LostWriteListCount == 0 })
 	})

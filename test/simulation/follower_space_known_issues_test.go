@@ -44,7 +44,8 @@ func TestTrimFreesAWitnessWithSeveralRanges(t *testing.T) {
 		if liveBytes := c.witness.instance.store.GetUsage().LiveBytes; liveBytes > initialBytes/2 {
 			err = fmt.Errorf("the witness keeps %d of %d bytes after a trim of every volume", liveBytes, initialBytes)
 		}
-		knownissue.ExpectFailure(t, "A trim does not free the older ranges of a witness", err)
+		knownissue.ExpectFailure(t, "A trim does not free the older ranges of a witness", err,
+			"the witness keeps .* after a trim of every volume")
 	})
 }
 
@@ -62,7 +63,8 @@ func TestResentWriteEndsWhileNoFollowerCanStoreIt(t *testing.T) {
 		if len(session.unanswered) > 0 {
 			err = errors.New("the write has no reply after three attempts")
 		}
-		knownissue.ExpectFailure(t, "A resent write waits while no follower can store it", err)
+		knownissue.ExpectFailure(t, "A resent write waits while no follower can store it", err,
+			"has no reply after three attempts|has isCompleted=false")
 		c.endAllFaults()
 		c.task.SleepFor(lossWindow)
 		c.resendWrites(session)

@@ -177,7 +177,8 @@ func TestRecoveryIsBoundedAfterAnOutageOfTheStandbysRegion(t *testing.T) {
 		if c.task.SleepFor(promisedRecoveryTime); slices.ContainsFunc(c.groups, isOwnedByEast) {
 			err = errors.New("a volume is not promoted two minutes after the loss of its region")
 		}
-		knownissue.ExpectFailure(t, "Slow failover before a standby has caught up", err)
+		knownissue.ExpectFailure(t, "Slow failover before a standby has caught up", err,
+			"is not promoted two minutes after")
 	})
 }
 

@@ -42,6 +42,7 @@ func TestRestoreThatNoOtherNodeHasSeenIsReported(t *testing.T) {
 		c.waitUntilEpoch(2)
 		c.requireLostWriteCount(1, 2)
 		c.waitUntilRepaired()
-		knownissue.ExpectFailure(t, "A restored disk snapshot goes unnoticed if no other node has seen a later state", c.checkLossReported())
+		knownissue.ExpectFailure(t, "A restored disk snapshot goes unnoticed if no other node has seen a later state", c.checkLossReported(),
+			"an acknowledged write is lost")
 	})
 }

@@ -27,7 +27,8 @@ func TestLossWindowHoldsWhenNoLinkCanCarryTheWrites(t *testing.T) {
 				if lag := c.owner.instance.engine.GetMetrics().MaxLag; lag > lossWindow {
 					err = fmt.Errorf("a write is in no other region %s after its acknowledgement", lag)
 				}
-				knownissue.ExpectFailure(t, "Writes that no link can carry exceed the loss window", err)
+				knownissue.ExpectFailure(t, "Writes that no link can carry exceed the loss window", err,
+					"a write is in no other region")
 				c.network.wanBytesPerSecond = 0
 			})
 		})

@@ -14,6 +14,6 @@ func TestEveryVolumeProgressesWhileAllFollowersConfirmLate(t *testing.T) {
 			c.addDelayFor(&n.instance.sendDelay, 2*followerDelay, untilEnd)
 		}
 		knownissue.ExpectFailure(t, "A volume can wait over 5 s while all followers of its regions are delayed",
-			c.runClosedLoopWriters(writers[:heavyWriterCount], 20*time.Second))
+			c.runClosedLoopWriters(writers[:heavyWriterCount], 20*time.Second), "a heavy volume has had no reply")
 	})
 }

@@ -24,6 +24,7 @@ func TestSessionResendsAfterEvictionOfRecentReceipts(t *testing.T) {
 		if actual != nil && !errors.Is(actual, nbd.ErrOutcomeUnknown) {
 			c.reportFailure("the handshake gave the error %v, expected none or %v", actual, nbd.ErrOutcomeUnknown)
 		}
-		knownissue.ExpectFailure(t, "A device ends if a recent receipt is evicted", actual)
+		knownissue.ExpectFailure(t, "A device ends if a recent receipt is evicted", actual,
+			"the outcome of the unanswered writes is unknown")
 	})
 }

@@ -150,7 +150,8 @@ func TestFlushWaitsForStandbyThatIsDownWithoutItsDisk(t *testing.T) {
 		if c.flushAtOwner() == nil {
 			err = errors.New("a synchronous flush succeeded, and no other region holds blocks 0 and 1")
 		}
-		knownissue.ExpectFailure(t, "A synchronous flush relies on a lost disk until its node returns", err)
+		knownissue.ExpectFailure(t, "A synchronous flush relies on a lost disk until its node returns", err,
+			"a synchronous flush succeeded, and no other region holds")
 	})
 }
 

@@ -88,6 +88,7 @@ func TestIncidentCountsLostWritesOfDeletedVolume(t *testing.T) {
 		} else if *loss.LostWriteCount != 2 {
 			c.reportFailure("lost_write_count=%d, expected 2", *loss.LostWriteCount)
 		}
-		knownissue.ExpectFailure(t, "An incident's loss stays unknown if a volume is deleted while its report is open", err)
+		knownissue.ExpectFailure(t, "An incident's loss stays unknown if a volume is deleted while its report is open", err,
+			"lost_write_count is absent")
 	})
 }

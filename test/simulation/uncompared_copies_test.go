@@ -120,7 +120,8 @@ func TestUncomparedOwnerDiscardsNoCopyAfterSecondRegionFailure(t *testing.T) {
 		if c.isOwnedBy(c.divergentNode) {
 			err = errors.New("the divergent copy serves the volume")
 		}
-		knownissue.ExpectFailure(t, "A second failure can promote a standby before its comparison", err)
+		knownissue.ExpectFailure(t, "A second failure can promote a standby before its comparison", err,
+			"the divergent copy serves the volume")
 		c.requireSuccess(c.promoteGroup(c.task, c.group, true))
 		c.requireCorrectCopies()
 	})

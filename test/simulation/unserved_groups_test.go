@@ -144,7 +144,8 @@ func TestRegionFailsOverWhileIdleWitnessIsDown(t *testing.T) {
 		if c.task.SleepFor(2 * time.Minute); c.group.record.Epoch == 1 {
 			err = errors.New("no failover within 2 minutes")
 		}
-		knownissue.ExpectFailure(t, "A failover waits for a witness that fails together with the region", err)
+		knownissue.ExpectFailure(t, "A failover waits for a witness that fails together with the region", err,
+			"no failover within 2 minutes")
 	})
 }
 

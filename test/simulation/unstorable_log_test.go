@@ -66,7 +66,8 @@ func TestTrimIsAnsweredBehindAnUnstorableWriteOfItsGroup(t *testing.T) {
 		if c.task.SleepFor(2 * lossWindow); !trim.isAcknowledged {
 			err = fmt.Errorf("%s has isCompleted=%t, expected an acknowledgement", trim, trim.isCompleted)
 		}
-		knownissue.ExpectFailure(t, "A resent write waits while no follower can store it", err)
+		knownissue.ExpectFailure(t, "A resent write waits while no follower can store it", err,
+			"has no reply after three attempts|has isCompleted=false")
 		c.endAllFaults()
 		c.task.SleepFor(lossWindow)
 	})

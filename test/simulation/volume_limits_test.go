@@ -130,6 +130,7 @@ func TestSnapshotReaderOfFormerOwnerSharesTheLimits(t *testing.T) {
 		if expected := maxIOPS * seconds; *count > expected*5/4 {
 			err = fmt.Errorf("%d requests passed the limits, expected %d", *count, expected)
 		}
-		knownissue.ExpectFailure(t, "A snapshot's reader at a former owner has limits of its own", err)
+		knownissue.ExpectFailure(t, "A snapshot's reader at a former owner has limits of its own", err,
+			"requests passed the limits")
 	})
 }

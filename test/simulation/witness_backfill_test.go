@@ -76,7 +76,8 @@ func TestWitnessBackfillsNothingUnlessAllFits(t *testing.T) {
 		if !c.hasWholeLog(c.standby) {
 			err = errors.New("the standby is incomplete")
 		}
-		knownissue.ExpectFailure(t, "An exposed volume stays exposed if both followers are nearly full", err)
+		knownissue.ExpectFailure(t, "An exposed volume stays exposed if both followers are nearly full", err,
+			"the standby is incomplete")
 		c.witness.instance.store.DeleteReplica(fillerGroup)
 		c.waitUntilTrue("the standby is complete", func() bool { return c.hasWholeLog(c.standby) })
 	})

@@ -79,7 +79,7 @@ func TestCatchUpInPlaceWithinTheErrorOfTheLiveBytes(t *testing.T) {
 	if actual := standby.group.getCompleteEnd(); actual != 2 {
 		err = fmt.Errorf("completeEnd=%d, expected 2", actual)
 	}
-	knownissue.ExpectFailure(t, "A catch-up at its limit can wait for an idle store", err)
+	knownissue.ExpectFailure(t, "A catch-up at its limit can wait for an idle store", err, "completeEnd=1, expected 2")
 }
 
 func TestFullStoreRefusesVersionsWithoutACommit(t *testing.T) {
