@@ -165,7 +165,14 @@ func (f *osFile) WriteRange(buffer []byte, offset int64) error {
 }
 
 func (f *osFile) AllocateSpace(sizeBytes int64, writesZeros bool) error {
-	err := f.callWithDescriptor("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, sizeBytes) })
+	err := f.callWithDescriptor("fallocate", func(descriptor int) error {
+		// A full XFS refuses even a range that is already allocated. Stat_t.Blocks counts units of 512 bytes.
+		var status unix.Stat_t
+		if err := unix.Fstat(descriptor, &status); err != nil || min(status.Size, status.Blocks*512) >= sizeBytes {
+			return err
+		}
+		return unix.Fallocate(descriptor, 0, 0, sizeBytes)
+	})
 	if err != nil || !writesZeros {
 		return err
 	}
