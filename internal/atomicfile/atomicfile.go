@@ -7,17 +7,18 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // WriteFile replaces the file at path. After a power loss it has the old or the new content,
-// and the new content once WriteFile has returned nil.
+// and the new content once WriteFile has returned nil. If root replaces a file, it keeps its owner.
 func WriteFile(path string, content []byte, mode fs.FileMode) error {
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	_, err = file.Write(content)
-	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(err, copyOwner(file, path), file.Chmod(mode), file.Sync(), file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {
@@ -32,4 +33,17 @@ func WriteFile(path string, content []byte, mode fs.FileMode) error {
 		return fmt.Errorf("sync the directory of %s: %w", path, err)
 	}
 	return nil
+}
+
+// copyOwner gives file the owner of the file at path, so that the process which reads that one can still do so.
+func copyOwner(file *os.File, path string) error {
+	var status syscall.Stat_t
+	err := syscall.Stat(path, &status)
+	switch {
+	case os.Geteuid() != 0 || errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	}
+	return file.Chown(int(status.Uid), int(status.Gid))
 }

@@ -102,12 +102,16 @@ func findServiceUser() (fileOwner, error) {
 
 func (o fileOwner) changeOwner(path string) error { return os.Lchown(path, o.userID, o.groupID) }
 
+// changeTreeOwner skips the files that a running process removes meanwhile.
 func (o fileOwner) changeTreeOwner(directory string) error {
 	return filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
-		if err != nil {
-			return err
+		if err == nil {
+			err = o.changeOwner(path)
 		}
-		return o.changeOwner(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
 	})
 }
 
@@ -118,7 +122,8 @@ func installUnit(cluster *config.Cluster, unit Unit, owner fileOwner) error {
 	if err := os.Mkdir(unit.DataDirectory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	if err := owner.changeOwner(unit.DataDirectory); err != nil {
+	// The trailing separator follows a symbolic link. A copy of the directory can have files of root.
+	if err := owner.changeTreeOwner(unit.DataDirectory + "/"); err != nil {
 		return err
 	}
 	// The authority's and the clients' keys keep their owner, if they are on this host.

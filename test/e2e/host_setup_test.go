@@ -55,7 +55,12 @@ func TestSetupStartsNodeOnEachOfEightDisks(t *testing.T) {
 
 	const listProcessesCommand = "systemctl show -P MainPID 'epochvol-node@*' 'epochvol-controller@*' | sort"
 	processIDs := h.RunScript(listProcessesCommand)
+	const listForeignFilesCommand = "find /mnt/disk1/east-1 /etc/epochvol/certificates/nodes/east-1 ! -user epochvol"
+	h.RunScript("epochvol --config /etc/epochvol/cluster.yaml certificate renew node east-1")
+	h.expectOutput(listForeignFilesCommand, "")
+	h.RunScript("chown root /mnt/disk1/east-1/store/superblock /etc/epochvol/certificates/nodes/east-1/*")
 	h.RunScript("epochvol setup 127.0.1.1")
+	h.expectOutput(listForeignFilesCommand, "")
 	h.expectOutput(listProcessesCommand, processIDs)
 
 	h.RunScript("systemctl stop epochvol-node@east-8; umount /mnt/disk8")
