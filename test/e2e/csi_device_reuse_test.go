@@ -14,8 +14,8 @@ func TestCSIKeepsPathOfFailedDeviceFromOtherVolumes(t *testing.T) {
 	h := c.startGuestHostWithFiles(guest.Linux61, map[string]guest.File{
 		"/usr/bin/epochvol-csi": buildGuestProgram(t, "../..", "./cmd/epochvol-csi"),
 		"/usr/bin/publish":      buildGuestProgram(t, "../..", "./test/guest/publish"),
-		"/paused/mkfs.ext4": {Mode: 0o755, Content: []byte(`#!/bin/sh
-			touch /run/paused; until [ -e /run/resumed ]; do sleep 0.2; done; exec /usr/sbin/mkfs.ext4 "$@"`)},
+		"/paused/mount": {Mode: 0o755, Content: []byte(`#!/bin/sh
+			touch /run/paused; until [ -e /run/resumed ]; do sleep 0.2; done; exec /usr/bin/mount "$@"`)},
 	})
 	h.RunScript("PATH=/paused:$PATH epochvol-csi node --node-name a --socket /run/node.sock " +
 		"--registration-socket /run/registry.sock 2>/dev/console &")
@@ -31,13 +31,13 @@ func TestCSIKeepsPathOfFailedDeviceFromOtherVolumes(t *testing.T) {
 		h.waitForSuccess(fmt.Sprintf("epochvol attachment list | grep '^%s  *failed' && sleep 2", name))
 	}
 
-	h.RunScript("(" + getPublishCommand("formatted", "mount") + " || touch /run/refused; touch /run/ended) 2>/dev/console &")
+	h.RunScript("(" + getPublishCommand("first", "mount") + " || touch /run/refused; touch /run/ended) 2>/dev/console &")
 	h.waitForSuccess("[ -e /run/paused ]")
-	failDevice("formatted")
-	h.RunScript(getPublishCommand("raw", "block") + "; echo rows | dd of=/run/raw conv=fsync")
+	failDevice("first")
+	h.RunScript(getPublishCommand("raw", "block") + "; mkfs.ext4 -q /run/raw")
 	h.RunScript("touch /run/resumed")
 	h.waitForSuccess("[ -e /run/ended ]")
-	h.expectOutput("head -c 4 /run/raw; echo; ls /run/refused || true", "rows\n/run/refused")
+	h.expectOutput("ls /run/refused; grep -c /run/first /proc/mounts || true", "/run/refused\n0")
 
 	t.Log("The published path of a raw block volume leads to no later volume either.")
 	failDevice("raw")
