@@ -24,6 +24,9 @@ const (
 	// drainTimeout bounds the delay of the withheld reply, whose memory another request may need.
 	// The next check of the device continues the drain.
 	drainTimeout = 10 * time.Second
+	// The kernel keeps further flushes behind an unanswered one, and SetSize would wait for those. So a
+	// flush is withheld only if the device has had no other request during maxPassedFlushCount of them.
+	maxPassedFlushCount = 3
 )
 
 // replyGate can withhold one reply of a connection.
@@ -31,23 +34,29 @@ type replyGate struct {
 	isClosed atomic.Bool
 	mutex    sync.Mutex
 	// withheld is nil, or the request that sendWithheld answers.
-	withheld     *nbd.Request
-	sendWithheld func(*nbd.Request)
+	withheld         *nbd.Request
+	sendWithheld     func(*nbd.Request)
+	passedFlushCount int
 }
 
-// passReply prefers not to withhold a flush, behind which the kernel keeps further flushes.
 func (g *replyGate) passReply(request *nbd.Request, sendReply func(*nbd.Request)) {
-	if g.isClosed.Load() {
-		g.mutex.Lock()
-		if g.isClosed.Load() && (g.withheld == nil || g.withheld.Command == nbd.CommandFlush) {
-			g.withheld, request = request, g.withheld
-			g.sendWithheld, sendReply = sendReply, g.sendWithheld
-		}
-		g.mutex.Unlock()
-	}
-	if request != nil {
+	if !g.isClosed.Load() || !g.withholdReply(request, sendReply) {
 		sendReply(request)
 	}
+}
+
+func (g *replyGate) withholdReply(request *nbd.Request, sendReply func(*nbd.Request)) (isWithheld bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !g.isClosed.Load() || g.withheld != nil {
+		return false
+	}
+	if request.Command == nbd.CommandFlush && g.passedFlushCount < maxPassedFlushCount {
+		g.passedFlushCount++
+		return false
+	}
+	g.withheld, g.sendWithheld, g.passedFlushCount = request, sendReply, 0
+	return true
 }
 
 func (g *replyGate) countWithheldReplies() int {
@@ -106,7 +115,7 @@ func (k *kernelClient) drainQueue(ctx context.Context, connection *kernelExport)
 					return false, err
 				}
 			}
-			isFreezing = true
+			isFreezing, idleCount = true, 0
 		}
 		if isFreezing && isClosed(k.freeze.GetDoneChannel()) { // This kernel waits for no request.
 			if err := k.freeze.GetError(); err != nil {

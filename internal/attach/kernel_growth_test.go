@@ -99,3 +99,19 @@ func TestDisconnectionLeavesKernelDeviceConnected(t *testing.T) {
 	nbdtest.RequireSuccess(t, err)
 	kernel.expectTrimReply(0, 0)
 }
+
+func TestFlushIsWithheldOnlyIfNoOtherRequestArrives(t *testing.T) {
+	for command, expectedCount := range map[nbd.Command]int{nbd.CommandWrite: 1, nbd.CommandFlush: maxPassedFlushCount} {
+		var gate replyGate
+		gate.isClosed.Store(true)
+		sentCount := 0
+		sendReply := func(*nbd.Request) { sentCount++ }
+		gate.passReply(&nbd.Request{Command: nbd.CommandFlush}, sendReply)
+		for gate.countWithheldReplies() == 0 {
+			gate.passReply(&nbd.Request{Command: command}, sendReply)
+		}
+		if gate.releaseReplies(); sentCount != expectedCount+1 {
+			t.Errorf("command=%v sentCount=%d, expected %d replies and then the withheld one", command, sentCount, expectedCount)
+		}
+	}
+}

@@ -19,7 +19,7 @@ The unit has `KillMode=process`, so that a waiting child does not delay the next
 | Give the socket to the next process | It would also need the list of requests that the killed one had read |
 | `NBD_SET_SIZE` | The driver refuses it for a device of netlink |
 
-**What remains.** A kill between the start of the change and the withheld reply still hangs the devices. In six resizes of an emulated guest with 16 requests pending at 8 IOPS, that gap was 23 to 66 ms, where the requests took 2 s or more. The devices also hang after a kill while the change waits for a request that entered an idle device just before it, or for a flush that was queued behind a withheld one.
+**What remains.** A kill between the start of the change and the withheld reply still hangs the devices. In six resizes of an emulated guest with 16 requests pending at 8 IOPS, that gap was 23 to 66 ms, where the requests took 2 s or more. The devices also hang after a kill while the change waits for a request that entered an idle device just before it, or for the queued flushes of a device that gets no other request.
 Nothing outside the process can send a reply on a Unix socket, so closing that gap needs a change of the driver.
 
 **Cost.** A busy device pauses for about 0.1 s longer when it grows. A reply passes one more atomic load.
