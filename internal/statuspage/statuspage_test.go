@@ -33,6 +33,7 @@ type mockService struct {
 	hasSavedWrites                     atomic.Bool
 	isNorthIsolated                    bool
 	extraVolumeCount                   int
+	extraVolume                        *epochvolv1.Volume
 	incidents                          []*epochvolv1.Incident
 }
 
@@ -94,6 +95,9 @@ func (s *mockService) ListVolumes(context.Context, *epochvolv1.ListVolumesReques
 	}
 	last := volumes[3999]
 	last.Protection, last.LagSeconds, last.IsServing, last.BlockedReason = "unknown", nil, false, markupText
+	if s.extraVolume != nil {
+		volumes = append(volumes, s.extraVolume)
+	}
 	return &epochvolv1.ListVolumesResponse{Volumes: volumes}, s.checkAvailable()
 }
 

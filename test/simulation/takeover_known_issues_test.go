@@ -1,0 +1,241 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/coordinator"
+	"github.com/epochvol/epochvol/internal/coordinator/health"
+	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/wire"
+	"github.com/epochvol/epochvol/test/knownissue"
+)
+
+const (
+	defaultRegionTimeout = 10 * time.Second
+	// promisedTakeoverTime is the documented pause of a volume whose owner's node fails.
+	promisedTakeoverTime = 6 * time.Second
+)
+
+// pollCheck returns nil as soon as check does, or the last error of check after timeout.
+func (c *scenario) pollCheck(timeout time.Duration, check func() error) error {
+	deadline := c.now + timeout
+	for err := check(); err != nil; err = check() {
+		if c.now >= deadline {
+			return fmt.Errorf("after %s: %w", timeout, err)
+		}
+		c.task.SleepFor(200 * time.Millisecond)
+	}
+	return nil
+}
+
+// checkWritableWithin returns an error, with the blocked reason, unless c.group is writable within timeout.
+func (c *scenario) checkWritableWithin(timeout time.Duration) error {
+	return c.pollCheck(timeout, func() error {
+		if volume := c.getListedVolume(); !volume.GetIsServing() || c.findNode(volume.Node).instance == nil {
+			return fmt.Errorf("the volume is not served, with blocked_reason=%q", volume.GetBlockedReason())
+		}
+		return c.checkWritable(c.task, c.group)
+	})
+}
+
+// checkOwnerCrash stops the present owner, and returns an error unless c.group is writable within timeout.
+func (c *scenario) checkOwnerCrash(timeout time.Duration) error {
+	c.stopNode(c.findNode(c.group.record.Owner.Node))
+	return c.checkWritableWithin(timeout)
+}
+
+// failOverFromOwnerRegion returns once another region serves c.group.
+func (c *scenario) failOverFromOwnerRegion() {
+	epoch := c.group.record.Epoch
+	c.cutRegionPower(c.findNode(c.group.record.Owner.Node).region, untilEnd)
+	c.waitUntilEpoch(epoch + 1)
+	c.requireSuccess(c.checkWritableWithin(promisedRecoveryTime))
+}
+
+func (c *scenario) requestFailback() {
+	requireCommand(c, (*coordinator.Coordinator).MoveVolumes, &epochvolv1.MoveVolumesRequest{FailbackRegion: regionNames[east]})
+}
+
+func TestFailedOverVolumeWithTwoRemoteCopiesSurvivesOwnerCrash(t *testing.T) {
+	runTwoCopyScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
+		c.prepareSlowFills() // A mirror's copy that is begun during the failover does not finish.
+		c.updateVolume(&epochvolv1.UpdateVolumeRequest{LocalCopies: 1})
+		c.waitUntilMirrorCompleteIs(false)
+		c.failOverFromOwnerRegion()
+		c.task.SleepFor(time.Minute) // A mirror's copy takes 30 s.
+		knownissue.ExpectFailure(t, "A failed-over volume with one local copy can get no full mirror",
+			c.checkOwnerCrash(promisedRecoveryTime), `not served.*east-\d.*cannot be sealed`)
+	})
+}
+
+func TestVolumeSurvivesOwnerCrashAfterFailoverIntoHomeRegion(t *testing.T) {
+	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
+		c.updateVolume(&epochvolv1.UpdateVolumeRequest{LocalCopies: 1})
+		c.waitUntilMirrorCompleteIs(false)
+		c.switchOverToRegion(north)
+		c.waitUntilRepaired()
+		c.failOverFromOwnerRegion()
+		c.task.SleepFor(20 * time.Second)
+		knownissue.ExpectFailure(t, "A failed-over volume with one local copy can get no full mirror",
+			c.checkOwnerCrash(promisedRecoveryTime), `not served.*no reachable node has a full copy`)
+	})
+}
+
+// The region has two nodes, so no other node can replace the slow mirror.
+func TestVolumeSurvivesOwnerCrashAfterSlowMirror(t *testing.T) {
+	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
+		c.preemptionPercent = 0
+		mirror := c.waitUntilMirrorComplete()
+		slowFaults[health.DiskSlow](c, mirror)
+		c.requireCause(mirror, health.DiskSlow)
+		c.endAllFaults()
+		c.task.SleepFor(2 * time.Second)
+		c.requireProtection("protected")
+		knownissue.ExpectFailure(t, "An owner's crash blocks a volume whose only mirror was slow",
+			c.checkOwnerCrash(promisedRecoveryTime), `no synchronized mirror holds its last writes`)
+	})
+}
+
+// East is lost, so both remote followers of the owner in north are in west.
+func TestRebuildFromTwoRegionsServesVolumeWhoseFollowersAreInTheThird(t *testing.T) {
+	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
+		c.failRegionAndSettle(east)
+		c.loseQuorum()
+		c.endAllFaults()
+		for _, n := range c.listNodesOfRegion(west) {
+			c.markNodeStopped(n, untilEnd)
+			c.pauseProcess(n.instance.process, untilEnd)
+		}
+		c.rebuildQuorum(c.task)
+		knownissue.ExpectFailure(t, "A rebuild blocks a volume whose remote followers are both in the absent region",
+			c.checkWritableWithin(promisedRecoveryTime), `not served.*west-\d.*cannot be sealed`)
+	})
+}
+
+// The configuration still lists a removed node in each of two regions. Every member answers.
+func TestRebuildIgnoresRemovedNodesOfConfiguration(t *testing.T) {
+	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
+		removed := []*node{c.findOtherNodeInRegion(c.standby), c.findOtherNodeInRegion(c.witness)}
+		for _, n := range removed {
+			c.drainAndRemoveNode(n)
+			c.stopNode(n)
+		}
+		c.loseQuorum()
+		err := c.pollCheck(30*time.Second, func() error {
+			request := &epochvolv1.RebuildQuorumRequest{RequestId: 1}
+			_, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).RebuildQuorum, request)
+			return err
+		})
+		knownissue.ExpectFailure(t, "Removed nodes that `cluster.yaml` still lists block a rebuild", err, `start the nodes that do not answer`)
+		if err != nil {
+			c.bootstrapQuorumWithout(removed...)
+			c.rebuildQuorum(c.task)
+		}
+		c.endAllFaults()
+		for _, n := range removed {
+			c.addRemovedNode(c.task, n)
+		}
+	})
+}
+
+// Each backfill of the missed writes takes some seconds.
+func TestMirrorTakesOverJustAfterFailback(t *testing.T) {
+	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
+		c.backfillRate = 128 << 10
+		c.selectLargeVolume(0)
+		c.failOverAndWrite()
+		c.requireSuccess(c.awaitOperation(c.task, c.submitRequest(c.connection, nbd.Request{Command: nbd.CommandWrite, Length: 1 << 20})))
+		c.repairCluster()
+		c.task.SleepFor(5 * time.Second)
+		c.requestFailback()
+		c.waitUntilTrue("east serves the volume", func() bool {
+			volume := c.getListedVolume()
+			return volume.GetIsServing() && volume.Region == regionNames[east]
+		})
+		err := c.checkOwnerCrash(promisedTakeoverTime)
+		c.requireSuccess(c.checkWritableWithin(promisedRecoveryTime))
+		if region := c.group.record.Owner.Region; region != regionNames[east] {
+			err = errors.Join(err, fmt.Errorf("the volume has moved to %s", region))
+		}
+		knownissue.ExpectFailure(t, "An owner's crash just after a failback moves the volume out of its region", err,
+			`(?s)not served.*has moved to north`)
+	})
+}
+
+// The owner resumes 0.4 s after the rest of its region.
+func TestStallOfRegionStartsNoEpoch(t *testing.T) {
+	const stallTime = 5 * time.Second
+	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
+		mirror := c.waitUntilMirrorComplete()
+		c.markRegionImpaired(east, 2*stallTime)
+		c.pauseProcess(mirror.instance.process, stallTime)
+		c.pauseProcess(c.owner.instance.process, stallTime+400*time.Millisecond)
+		c.task.SleepFor(3 * stallTime)
+		var err error
+		if epoch := c.group.record.Epoch; epoch != 1 {
+			err = fmt.Errorf("the volume has epoch=%d, expected 1", epoch)
+		}
+		knownissue.ExpectFailure(t, "A region's stall can move or restart a node's volumes", err, `has epoch=[23],`)
+	})
+}
+
+// North has two failure domains of two nodes each, and holds both remote followers while west is lost.
+func TestOutageFollowersReturnToSeparateFailureDomains(t *testing.T) {
+	runScenario(t, 4, defaultRegionTimeout, func(c *scenario) {
+		nodes := c.listNodesOfRegion(north)
+		for index, n := range nodes {
+			c.setFailureDomain(n, fmt.Sprint("host-", index/2))
+		}
+		listDomainNodes := func(n *node) []*node { return nodes[slices.Index(nodes, n)/2*2:][:2] }
+		c.failRegionAndSettle(west)
+		for _, n := range listDomainNodes(c.findFollower(wire.Role_ROLE_WITNESS)) {
+			n.killProcess()
+			c.beginOutage(n, 10*time.Second)
+		}
+		c.task.SleepFor(10*time.Second + c.timeouts.NodeTimeout + 15*time.Second)
+		for _, n := range listDomainNodes(c.standby) {
+			c.stopNode(n)
+		}
+		c.task.SleepFor(lossWindow) // The lease has expired unless a follower remains.
+		knownissue.ExpectFailure(t, "A reboot during a region's outage leaves both remote followers in one failure domain",
+			c.awaitOperation(c.task, c.submitWrite(c.connection, 3)), `got no reply`)
+	})
+}
+
+// The standby's region has a node without room for the mirror's copy, and a drained one that is empty.
+func TestFreeNodeGetsMirrorCopyDuringRegionOutage(t *testing.T) {
+	runScenario(t, 3, defaultRegionTimeout, func(c *scenario) {
+		c.backfillRate, c.capacityBytes = 256<<20, smallCapacityBytes
+		for _, n := range c.nodes {
+			c.restartNode(n)
+		}
+		c.waitUntilRepaired()
+		volumes := c.useLargeGroup(30)
+		c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
+		standby := c.findFollower(wire.Role_ROLE_STANDBY)
+		others := slices.DeleteFunc(c.listNodesOfRegion(north), func(n *node) bool { return n == standby })
+		full, free := others[0], others[1]
+		c.fillNodeUntil(full, 62)
+		c.drainNode(free)
+		c.waitUntilRepaired()
+		cancelDrain := func() {
+			requireCommand(c, (*coordinator.Coordinator).DrainNode, &epochvolv1.DrainNodeRequest{Name: free.name, IsCancelled: true})
+		}
+		c.failOverFromOwnerRegion()
+		c.task.SleepFor(15 * time.Second)
+		cancelDrain()
+		err := c.pollCheck(2*c.timeouts.NodeTimeout, func() error {
+			if volume := c.getListedVolume(); !volume.GetIsMirrorComplete() {
+				return fmt.Errorf("the mirror %s has no full copy, and %s is %d%% full", volume.GetMirrorNode(), free.name, free.getFillPercent())
+			}
+			return nil
+		})
+		knownissue.ExpectFailure(t, "A free node gets no mirror copies during a region's outage", err,
+			`mirror north-\d has no full copy, and north-\d is \d% full`)
+	})
+}
