@@ -13,7 +13,7 @@ func TestEveryVolumeProgressesWhileAllFollowersConfirmLate(t *testing.T) {
 		for _, n := range append(c.listNodesOfRegion(west), c.listNodesOfRegion(north)...) {
 			c.addDelayFor(&n.instance.sendDelay, 2*followerDelay, untilEnd)
 		}
-		knownissue.ExpectFailure(t, "A volume can wait over 5 s while all followers of its regions are delayed",
+		knownissue.ExpectFailure(t, "Throughput collapses behind followers that answer over 125 ms late",
 			c.runClosedLoopWriters(writers[:heavyWriterCount], 20*time.Second), "a heavy volume has had no reply")
 	})
 }
