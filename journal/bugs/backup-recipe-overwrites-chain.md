@@ -11,7 +11,7 @@ Every command exited 0, the chain became a cycle, and each further day destroyed
 The recipe refuses a snapshot that has a backup, and a base that has none. The second case occurs if a snapshot was created again and its backup failed.
 
 The same mistake had two more forms. The maps of two concurrent backups shared their files, and an interrupted increment had its final name, so the next one could follow it.
-An increment is now built in its own directory, and renamed last.
+An increment is now built in its own directory, and renamed last. The first version changed into that directory, which broke a relative `EPOCHVOL_CONFIG`; an independent test found that.
 
 Dates as names, with only a check for an existing file, would have left those two forms, and made a rotation of names an error.
 

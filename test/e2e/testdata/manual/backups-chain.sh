@@ -26,6 +26,8 @@ check_increment() {
     kill $! && wait $!
 }
 
+# The recipe must not change the working directory.
+EPOCHVOL_CONFIG=$(realpath --relative-to . "$EPOCHVOL_CONFIG") CERTIFICATES=$(realpath --relative-to . "$CERTIFICATES")
 epochvol volume create db --size 5GiB --region east
 epochvol attach db --listen "unix:$PWD/db.sock"
 volume_uri="nbd+unix:///db@1?socket=$PWD/db.sock"
