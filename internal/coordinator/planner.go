@@ -105,6 +105,9 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 			continue
 		}
 		cause, status := c.findRecoveryCause(g, now), c.getStatus(g, now)
+		if cause == causeNone {
+			g.recoveryFailure = min(g.recoveryFailure, recoveryFailureTransient) // A later cause needs its own attempt.
+		}
 		if status == nil && g.recoveryFailure == recoveryFailureNone {
 			g.blockedReason = "" // It was derived from the status that has expired.
 		}
