@@ -21,7 +21,7 @@ A node that holds the snapshot skips that backfill. `AttachBase` gives its repli
 | A pending clone has no failover with a loss. A blocked recovery deletes it. | A forced promotion serves an empty volume. |
 | A rebuild of the quorum leaves no clone pending. | Only the unreachable owner may know that the clone was served, and the planner would delete it. |
 
-The source's record has no reference to its clones. A deletion therefore never waits. The snapshot that a request takes of a live volume stays only while a clone is pending, so that a lagging standby can still attach it.
+The source's record has no reference to its clones. A deletion therefore waits only while a clone is [pending](bugs/clone-inherits-repairable-corrupt-block.md). The snapshot that a request takes of a live volume stays only while a clone is pending, so that a lagging standby can still attach it.
 
 The scenarios for the two rules about epochs and records show that the node refuses the pin. Neither produces wrong data without its rule.
 

@@ -142,6 +142,9 @@ func (c *Coordinator) DeleteSnapshot(task *eventloop.Task, request *epochvolv1.D
 		if snapshot := g.record.FindSnapshot(request.Name); snapshot == nil || request.Id != 0 && request.Id != snapshot.RequestId {
 			return nil, createError(connect.CodeNotFound, "%s has no snapshot %q", request.Target, request.Name)
 		}
+		if err := c.checkSnapshotUnneeded(g.record, g.record.FindSnapshot(request.Name).Id); err != nil {
+			return nil, err
+		}
 		next := proto.CloneOf(g.record)
 		next.FindSnapshot(request.Name).IsDeleting = true
 		return []quorum.Transaction{createGroupPut(next)}, nil

@@ -306,7 +306,7 @@ func (c *Coordinator) DeleteVolumes(task *eventloop.Task, request *epochvolv1.De
 	tag := ComputeRequestTag(request)
 	err := c.applyRequest(task, request, func() ([]quorum.Transaction, error) {
 		var records []*wire.GroupRecord
-		indexes := map[*group]int{}
+		indexes, clones := map[*group]int{}, c.listPendingClones()
 		for _, name := range request.Names {
 			key := quorum.TableVolumeNames.GetKey(name)
 			if entry := c.names[key].record; entry.GetGroupId() == 0 && entry.GetRequestId() == tag {
@@ -325,7 +325,10 @@ func (c *Coordinator) DeleteVolumes(task *eventloop.Task, request *epochvolv1.De
 			if err := checkSnapshotsExpendable(g.record, volume, request.ExpendableSnapshots); err != nil {
 				return nil, err
 			}
-			if err := checkDeletable(volume, request.Force); err != nil {
+			isDependent := func(_ *wire.PendingClone, cloned *wire.VolumeRecord) bool {
+				return cloned.Id == volume.Id && !slices.Contains(request.Names, cloned.Name)
+			}
+			if err := cmp.Or(checkDeletable(volume, request.Force), clones.checkUnneeded(g.record, isDependent)); err != nil {
 				return nil, err
 			}
 			index, isListed := indexes[g]

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/epochvol/epochvol/internal/coordinator/placement"
@@ -145,21 +146,51 @@ func (c *Coordinator) planCloneSnapshots(g *group, edit *recordEdit, now time.Du
 		}
 		if expiry, isKnown := g.snapshotExpiries[snapshot.Id]; !isKnown {
 			g.setSnapshotExpiry(snapshot.Id, now+cloneSnapshotLifetime)
-		} else if now >= expiry && !c.hasPendingClone(g.record.Id, snapshot.Id) {
+		} else if now >= expiry && c.checkSnapshotUnneeded(g.record, snapshot.Id) == nil {
 			edit.editRecord().Snapshots[index].IsDeleting = true
 		}
 	}
 }
 
-// hasPendingClone relies on hasCloneWork, which keeps each pending clone active.
-func (c *Coordinator) hasPendingClone(groupID, snapshotID uint64) bool {
+// pendingClones has the records of the pending clones, by the ID of their source group.
+type pendingClones map[uint64][]*wire.GroupRecord
+
+// listPendingClones relies on hasCloneWork, which keeps each pending clone active.
+func (c *Coordinator) listPendingClones() pendingClones {
+	clones := pendingClones{}
 	for _, g := range c.activeGroups {
-		if clone := g.record.PendingClone; clone.GetSourceGroupId() == groupID && clone.SnapshotId == snapshotID &&
-			!g.isDeleted {
-			return true
+		if clone := g.record.PendingClone; clone != nil && !g.isDeleted {
+			clones[clone.SourceGroupId] = append(clones[clone.SourceGroupId], g.record)
 		}
 	}
-	return false
+	return clones
+}
+
+// checkUnneeded fails if a volume of a pending clone of source satisfies isDependent. The source's
+// replicas may have the only good copy of a block that the clone has yet to read.
+func (p pendingClones) checkUnneeded(
+	source *wire.GroupRecord, isDependent func(*wire.PendingClone, *wire.VolumeRecord) bool,
+) error {
+	var names []string
+	for _, record := range p[source.Id] {
+		for _, volume := range record.Volumes {
+			if !volume.IsDeleting() && isDependent(record.PendingClone, volume) {
+				names = append(names, volume.Name)
+			}
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return createError(connect.CodeUnavailable,
+		"the clone %s is still being copied from it: wait until the clone is served, or delete the clone", slices.Min(names))
+}
+
+// checkSnapshotUnneeded fails while a clone of the snapshot of source is pending.
+func (c *Coordinator) checkSnapshotUnneeded(source *wire.GroupRecord, snapshotID uint64) error {
+	return c.listPendingClones().checkUnneeded(source, func(clone *wire.PendingClone, _ *wire.VolumeRecord) bool {
+		return clone.SnapshotId == snapshotID
+	})
 }
 
 // hasCloneWork reports whether planClone may change record without an event.

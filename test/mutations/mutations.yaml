@@ -4889,7 +4889,7 @@
       new: "!g.repairWait"
 - name: clone-repair-keeps-first-epoch
   rule: The repair of a pending clone follows the owner of its source
-  test: TestCloneStopsWaitingForADeletedSource
+  test: TestCloneRepairFollowsTheSourcesEpoch
   edits:
     - file: internal/coordinator/clones.go
       old: "node != clone.RepairNode || epoch != clone.RepairEpoch {"

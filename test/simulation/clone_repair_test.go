@@ -1,9 +1,12 @@
 package simulation
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -70,16 +73,45 @@ func TestCloneRepairSurvivesARestartOfTheOwner(t *testing.T) {
 	})
 }
 
-func TestCloneStopsWaitingForADeletedSource(t *testing.T) {
+// Only the owner of the source's present epoch can say that no replica has the block.
+func TestCloneRepairFollowsTheSourcesEpoch(t *testing.T) {
 	runScenario(t, 2, time.Minute, func(c *scenario) {
-		c.corruptHomeCopies()
-		c.stopNode(c.standby)
+		c.restartWithCorruptData(c.standby, c.corruptHomeCopies())
+		c.task.SleepFor(5 * time.Second)
+		c.standby.killProcess()
+		c.beginOutage(c.standby, 40*time.Second)
 		clone := c.startCloneWithStandbyIn(west)
 		c.requireClonePendingFor(clone, 5*time.Second)
-		c.deleteVolume("first")
+		c.restartNode(c.findNode(c.group.record.Owner.Node))
 		if err := c.readClonedVictim(clone); store.ListCorruptions(err) == nil {
 			c.reportFailure("the read of the lost block returned %v, expected a corruption error", err)
 		}
+	})
+}
+
+func TestSourceOfAPendingCloneIsNotDeleted(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		c.callFaultPercent = 0
+		c.corruptHomeCopies()
+		c.createReadySnapshot()
+		c.standby.killProcess()
+		c.beginOutage(c.standby, 30*time.Second)
+		request := c.newCloneRequest("copy")
+		request.Clone.Snapshot, request.StandbyRegion = "nightly", regionNames[west]
+		clone := c.startClone(request)
+		c.requireClonePendingFor(clone, 5*time.Second)
+
+		_, snapshotErr := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).DeleteSnapshot,
+			&epochvolv1.DeleteSnapshotRequest{RequestId: c.random.Uint64(), Target: "first", Name: "nightly"})
+		_, volumeErr := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).DeleteVolumes,
+			&epochvolv1.DeleteVolumesRequest{RequestId: c.random.Uint64(), Names: []string{"first"}})
+		for _, err := range []error{snapshotErr, volumeErr} {
+			if err == nil || !strings.Contains(err.Error(), "the clone copy is still being copied") {
+				c.reportFailure("a deletion returned %v, expected a refusal that names the clone", err)
+			}
+		}
+		c.requireSuccess(c.readClonedVictim(clone))
+		c.deleteVolume("first")
 	})
 }
 
