@@ -30,6 +30,16 @@ func TestRemovalClosesExactlyItsOwnMapping(t *testing.T) {
 	expectContent()
 	h.RunScript("cryptsetup resize " + path + "; udevadm settle; epochvol attachment remove db")
 
+	t.Log("A delayed encryption does not reach the next volume, after its own device has failed.")
+	h.RunScript(`mkdir /run/bin; printf '#!/bin/sh\ntouch /run/paused; until [ -e /run/resumed ]; do sleep 0.1; done; exec %s "$@"' \
+			$(command -v cryptsetup) >/run/bin/cryptsetup; chmod +x /run/bin/cryptsetup
+		PATH=/run/bin:$PATH epochvol attachment add db-part1 --device --key-file /run/key & encryption_id=$!
+		until [ -e /run/paused ]; do sleep 0.1; done
+		udevadm settle; epochvol attachment remove db-part1 --force; udevadm settle
+		device=$(epochvol attachment add old --device); touch /run/resumed
+		if wait $encryption_id; then echo "the encryption succeeded"; exit 1; fi
+		cmp -n 4096 $device /dev/zero; udevadm settle; epochvol attachment remove old`)
+
 	t.Log("A delayed removal leaves the mapping of the device's next volume open. That volume has an unaligned size.")
 	c.runCommand("volume", "resize", "db", "--size", "40MB")
 	oldName := filepath.Base(h.addDevice("old"))
