@@ -47,9 +47,13 @@ func ComputeEpochTarget(group *Group, cluster ClusterView) Target {
 	remote.suspended = p.findSuspendedStandby(remote)
 	p.fillRemoteSlots(&remote)
 	p.fillSharedWitness(&remote)
+	spare := p.getPresentSlot(replicaset.Spare)
+	if standby := remote.standby.Holder; standby != nil && spare.Holder != nil && standby.Region == spare.Holder.Region {
+		remote.standby = p.getPresentSlot(replicaset.Standby) // A later plan replaces the spare with it.
+	}
 	mirror := p.getPresentSlot(replicaset.Mirror)
 	p.fillMirrorSlot(&mirror)
-	target := Target{Slots: []Slot{remote.standby, remote.witness, p.getPresentSlot(replicaset.Spare), mirror}}
+	target := Target{Slots: []Slot{remote.standby, remote.witness, spare, mirror}}
 	for _, replica := range group.Replicas.Replicas {
 		target.RetainedNodes = append(target.RetainedNodes, replica.Node)
 	}

@@ -339,6 +339,18 @@ func TestEpochTargetOnlyFillsVacantSlots(t *testing.T) {
 	}
 }
 
+func TestEpochTargetCountsNoThirdFollowerInARegion(t *testing.T) {
+	t.Parallel()
+	f := newFixture()
+	f.failRegion("west")
+	f.getReplica("west-1").Status = replicaset.Retired
+	f.replaceDisk("west-1")
+	f.addReplica("north-2", replicaset.Spare, replicaset.Counted, replicaset.LogOnly)
+	if actions := SelectActions(ComputeEpochTarget(&f.Group, f), f.Replicas); len(actions) > 0 {
+		t.Errorf("the actions are %q, expected none", describeActions(actions))
+	}
+}
+
 func TestFailoverMakesTheFormerOwnerTheStandby(t *testing.T) {
 	t.Parallel()
 	for witnessContent, expectedWitness := range map[replicaset.Content]string{
