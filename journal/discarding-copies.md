@@ -46,6 +46,10 @@ Every change of the followers is an action, and `Set.ApplyActions` passes each t
 
 **Concurrent discards.** Two plans of one group conflict in their compare-and-swap. A node's eviction does not, so the proof is only ever a store that no node evicts: the owner, or a standby that has confirmed that its copy is permanent. A mirror, a witness, a learner and a retired replica prove nothing, however complete.
 
+**A returned standby.** The record lists a copy as unverified only from its first change after the region's failure, and a failover is no such change. Three of about 4,000 fresh seeds removed a copy in that gap. The controller now derives the integrity from the region's state too.
+
+**Space.** A node evicts no copy outside the owner's region, so the controller must free a former mirror there. It does so once the standby replaces the copy, and the node exceeds the eviction limit with its mirrors' copies or has paused a copy for space. It then frees all such copies of that node, where the node used to evict only as many as it needed.
+
 **What remains.** A report is valid for 3 s, so a store that has failed within that time still counts. A node that is down applies the record when it returns, and the proof is that of the commit.
 
 ## Options

@@ -32,6 +32,16 @@ func (v *clusterView) hasReferenceCopy(name string) bool {
 	return name == v.edit.record.ReferenceCopy.GetNode()
 }
 
+// needsMirrorSpace reports whether n should give up the group's retired mirror. In the owner's
+// region the node evicts that copy by itself. Elsewhere only the record can free it.
+func (v *clusterView) needsMirrorSpace(n *node) bool {
+	limitBytes := capacity.EvictionLimit.GetBytes(n.status.GetCapacityBytes())
+	if n.region.name == v.edit.record.Owner.Region || !n.isUp(v.now) {
+		return n.getSettledBytes() > limitBytes
+	}
+	return n.getSettledBytes()+n.status.MirrorCopyBytes > limitBytes || n.status.IsFull || n.status.IsFirstCopyPaused
+}
+
 func (v *clusterView) GetNode(name string) reconciler.Node {
 	c, n := v.coordinator, v.coordinator.nodes[name]
 	if n == nil {
@@ -51,7 +61,7 @@ func (v *clusterView) GetNode(name string) reconciler.Node {
 		IsCopyPaused:        n.status.GetIsFirstCopyPaused(),
 		IsEvictingWitnesses: n.isEvictingWitnessCopies(),
 		CanEvictWitnessCopy: v.now >= n.nextWitnessEvictionTime,
-		IsEvictingMirrors:   n.getSettledBytes() > capacity.EvictionLimit.GetBytes(n.status.GetCapacityBytes()),
+		IsEvictingMirrors:   v.needsMirrorSpace(n),
 	}
 	switch timeouts := &c.options.Cluster.Timeouts; {
 	case n.isHealthy(v.now):

@@ -13,10 +13,18 @@ import (
 // decodeReplicas returns the followers of record. status describes them, or is nil.
 func (c *Coordinator) decodeReplicas(record *wire.GroupRecord, status *wire.GroupStatus) replicaset.Set {
 	set := replicaset.DecodeRecord(record, status, c.getStoreState)
-	for index := range set.Replicas {
+	for index, follower := range record.Followers {
+		replica := &set.Replicas[index]
+		if c.regions[replica.Region] == nil {
+			continue
+		}
 		// A returning region can answer an owner before the controller has heard it.
-		if replica := &set.Replicas[index]; c.regions[replica.Region] != nil && c.regions[replica.Region].isFailed() {
+		if c.regions[replica.Region].isFailed() {
 			replica.Progress.IsProtecting = false
+		}
+		// The record lists the copies of that region as unverified only from its next change on.
+		if replica.Integrity == replicaset.Verified && c.needsComparison(record, follower) {
+			replica.Integrity = replicaset.Unverified
 		}
 	}
 	return set

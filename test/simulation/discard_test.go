@@ -8,7 +8,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/quorum"
 	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -37,6 +39,10 @@ func TestFormerMirrorKeepsTheLastRemoteCopy(t *testing.T) {
 		"one local copy": {false, func(c *scenario, _ *node) {
 			c.updateVolume(&epochvolv1.UpdateVolumeRequest{LocalCopies: 1})
 		}},
+		"full node": {false, func(c *scenario, mirror *node) {
+			c.faults.allowsFullDisk = true
+			c.addFiller(mirror, untilEnd, 90, 10*time.Millisecond)
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, 2, 3*time.Second, func(c *scenario) {
@@ -58,6 +64,21 @@ func TestFormerMirrorKeepsTheLastRemoteCopy(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The node may not evict a copy outside the owner's region, and exceeds its limit only with that copy.
+func TestFullNodeGivesUpAFormerMirrorThatTheStandbyReplaces(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		volumes := c.useLargeGroup(10)
+		c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
+		mirror := c.waitUntilMirrorComplete()
+		c.cutRegionPower(east, 10*time.Second)
+		c.task.SleepFor(15 * time.Second)
+		c.waitUntilRepaired()
+		c.requireCopy(mirror)
+		c.fillNodeExactly(mirror, capacity.EvictionLimit+2)
+		c.waitUntilTrue("the copy is freed", func() bool { return getReplicaEnd(mirror.instance.getReplica(c.group).ReplicaState) == 0 })
+	})
 }
 
 // rebuildAfterColdStart loses the quorum and restarts every node that runs, so that no process
