@@ -51,7 +51,7 @@ func TestStandbyIsRebuiltOnTheSparesNode(t *testing.T) {
 		followers := c.failRegionAndSettle(north)
 		witness, spare := followers[0], followers[1]
 		c.writeBlocks(2, 3)
-		c.fillNodeExactly(witness, capacity.CopyLimit)
+		c.fillNodeExactly(witness, capacity.CopyLimit+1) // The placement does not count the transient bytes.
 		c.fillNodeExactly(spare, 80)
 		c.cluster.Timeouts.RebuildDelay = 10 * time.Second
 		c.waitUntilTrue("the spare's node has the copy", func() bool { return c.hasWholeLog(spare) })
