@@ -137,7 +137,7 @@ func (c *Coordinator) isTimedOut(n *node, now time.Duration) bool {
 
 func (c *Coordinator) hasChangesFor(n *node) bool {
 	return n.status != nil && n.status.ProcessId == n.record.ProcessId && c.cluster != nil && !c.cluster.IsRebuilding &&
-		(len(n.changedGroups) > 0 || n.status.Revision < max(c.directoryRevision, c.snapshotRevision) ||
+		(len(n.changedGroups) > 0 || n.status.Revision < max(c.directoryRevision, c.snapshotRevision, c.getRegionsRevision()) ||
 			n.status.QuorumId != c.cluster.QuorumId || c.needsFormatRaise(n))
 }
 
@@ -230,6 +230,7 @@ func (c *Coordinator) createAssignment(n *node) *wire.Assignment {
 		return nil
 	}
 	assignment := &wire.Assignment{QuorumId: c.cluster.QuorumId, QuorumGeneration: c.cluster.QuorumGeneration, Revision: c.revision, TermId: c.findTermID(c.revision)}
+	assignment.InactiveRegions = c.listInactiveRegions()
 	// Before format version 3, a deletion left no tombstone, and a rebuild kept those of restored groups.
 	hasUnreliableTombstones := n.getFormatVersion() < 3
 	mayLackTombstones := hasUnreliableTombstones && n.status.QuorumId == c.cluster.QuorumId

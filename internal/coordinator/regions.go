@@ -25,6 +25,25 @@ func (r *region) isActive() bool { return r.state == wire.RegionState_REGION_STA
 
 func (r *region) isFailed() bool { return r.state == wire.RegionState_REGION_STATE_FAILED }
 
+// getRegionsRevision returns the revision of the last change of a region's record.
+func (c *Coordinator) getRegionsRevision() (revision int64) {
+	for _, r := range c.regionList {
+		revision = max(revision, r.revision)
+	}
+	return revision
+}
+
+// listInactiveRegions returns the states that the nodes store for a rebuild of the quorum.
+func (c *Coordinator) listInactiveRegions() map[string]wire.RegionState {
+	states := map[string]wire.RegionState{}
+	for _, r := range c.regionList {
+		if !r.isActive() {
+			states[r.name] = r.state
+		}
+	}
+	return states
+}
+
 // findContact returns the observer's most recent contact with a node of r, or nil.
 func (c *Coordinator) findContact(observer *node, r *region) *wire.PeerContact {
 	var latest *wire.PeerContact

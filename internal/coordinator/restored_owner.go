@@ -65,7 +65,7 @@ func (c *Coordinator) markRestoredOwner(r *recovery) {
 	position, hasRestarted := c.findRestartPosition(r.record)
 	if replica := findReplica(r.replicas, r.record.Owner); replica != nil && hasRestarted {
 		replica.isRestored = slices.ContainsFunc(r.record.Followers, func(follower *wire.Follower) bool {
-			return c.nodes[follower.Member.Node].hasHeardBeyond(r.record.Owner.StoreId, r.record.OwnerIncarnation, position)
+			return c.nodes[follower.Member.Node].hasHeardBeyond(r.record.Owner.StoreId, r.record.GetEpochIncarnation(), position)
 		})
 	}
 }
@@ -73,13 +73,13 @@ func (c *Coordinator) markRestoredOwner(r *recovery) {
 // findRestartPosition returns the position at which the owner's store was found after the record's incarnation.
 func (c *Coordinator) findRestartPosition(record *wire.GroupRecord) (position uint64, hasRestarted bool) {
 	owner := c.findStore(record.Owner)
-	if owner == nil || owner.record.Incarnation == record.OwnerIncarnation {
+	if owner == nil || owner.record.Incarnation == record.GetEpochIncarnation() {
 		return 0, false
 	}
 	// Each later process advances the store, so the first one's position decides.
 	position = owner.status.GetFound().GetPosition()
 	for _, own := range owner.status.GetOwnerPositions() {
-		if own.StoreId == record.Owner.StoreId && own.Incarnation >= record.OwnerIncarnation {
+		if own.StoreId == record.Owner.StoreId && own.Incarnation >= record.GetEpochIncarnation() {
 			position = min(position, own.Position)
 		}
 	}

@@ -114,7 +114,7 @@ func (g *group) describeSealTimes(now time.Duration) *wire.SealTimes {
 		times.LeaseExpiryNanoseconds = new(int64(g.leaseExpiry))
 	}
 	for _, received := range e.getPeer(record.Owner.Node).bounds {
-		if bound := received.bound; bound != nil && received.incarnation == record.OwnerIncarnation {
+		if bound := received.bound; bound != nil && received.incarnation == record.GetEpochIncarnation() {
 			times.ConfirmedBeforeNanoseconds = new(getConfirmedBefore(bound, g.id))
 			times.GrantNanoseconds, times.OwnerUnixNanoseconds = bound.GrantNanoseconds, bound.OwnerUnixNanoseconds
 		}

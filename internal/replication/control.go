@@ -174,7 +174,7 @@ func (e *Engine) applyAssignment(assignment *wire.Assignment, formatVersion uint
 	e.inheritTombstones(assignment.InheritedTombstoneIds)
 	e.revision = assignment.Revision
 	e.identity.QuorumId, e.identity.QuorumGeneration, e.identity.QuorumRevision = assignment.QuorumId, assignment.QuorumGeneration, assignment.Revision
-	e.identity.QuorumTermId = assignment.TermId
+	e.identity.QuorumTermId, e.identity.InactiveRegions = assignment.TermId, assignment.InactiveRegions
 	// A quorum whose records the node refuses does not know what the node's peers support.
 	e.identity.FormatVersion = max(e.identity.FormatVersion, formatVersion)
 	e.saveIdentity()

@@ -74,12 +74,16 @@ func (e *Engine) deleteTombstonePages() {
 	}
 }
 
-// saveDirectory stores the names of the registered nodes, if they have changed.
+// saveDirectory stores the names of the registered and of the draining nodes, if they have changed.
 func (e *Engine) saveDirectory(nodes []*wire.NodeRecord) {
 	directory := &wire.NodeDirectory{}
 	for _, node := range nodes {
-		if node.StoreId != 0 {
-			directory.NodeNames = append(directory.NodeNames, node.Name)
+		if node.StoreId == 0 {
+			continue
+		}
+		directory.NodeNames = append(directory.NodeNames, node.Name)
+		if node.IsDraining {
+			directory.DrainingNodeNames = append(directory.DrainingNodeNames, node.Name)
 		}
 	}
 	if encoded := wire.MarshalMessage(directory); !bytes.Equal(encoded, e.store.GetReplica(directoryKey).Metadata) {

@@ -73,6 +73,11 @@ func (r *GroupRecord) GetTargetStandbyRegion() string {
 	return r.ChosenStandbyRegion
 }
 
+// GetEpochIncarnation returns the incarnation of the owner that began the epoch, even after a rebuild.
+func (r *GroupRecord) GetEpochIncarnation() uint64 {
+	return cmp.Or(r.OwnerIncarnation, r.EndedOwnerIncarnation)
+}
+
 // FindVolume returns the volume called name, or nil.
 func (r *GroupRecord) FindVolume(name string) *VolumeRecord {
 	return findItem(r.GetVolumes(), func(v *VolumeRecord) bool { return v.Name == name })

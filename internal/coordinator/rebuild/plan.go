@@ -27,6 +27,8 @@ type Plan struct {
 	nodes           map[string]*wire.NodeRecord
 	groups          []*rebuiltGroup // Sorted by ID.
 	deletedGroupIDs []uint64
+	// regionStates omits the active regions.
+	regionStates map[string]wire.RegionState
 }
 
 // HoldsForeignRecords reports whether the node would refuse the assignments of cluster's quorum.
@@ -42,6 +44,7 @@ func NewPlan(cluster *wire.ClusterRecord, nodes []*wire.NodeRecord, dumps []Dump
 	discardDeletedGroups(dumps)
 	warnings := relistGroups(dumps)
 	plan := deriveRecords(nodes, dumps, cluster.QuorumId)
+	plan.deriveRegionStates(newest.GetNode(), dumps)
 	unknownNodes := plan.listUnknownNodes(newest.GetDirectory())
 	for _, name := range unknownNodes {
 		warnings = append(warnings, fmt.Sprintf("node %s is not in the configuration, so its records were not read", name))

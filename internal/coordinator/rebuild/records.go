@@ -51,6 +51,7 @@ func deriveRecords(nodes []*wire.NodeRecord, dumps []Dump, emptyQuorumID uint64)
 	for _, g := range plan.groups {
 		record := g.record
 		// No incarnation is 0, so the planner recovers the group to its owner, in a new epoch and without loss.
+		record.EndedOwnerIncarnation = record.GetEpochIncarnation()
 		record.OwnerIncarnation, record.Revision = 0, 0
 		record.Version, record.MinNextEpoch = record.Version+CounterMargin, max(record.Epoch, record.MinNextEpoch)+CounterMargin
 		// A replica can hold the pin of a snapshot, or the blocks of a member, that the rebuild has forgotten.
@@ -155,6 +156,11 @@ func (p *Plan) inferIdentities(dumps []Dump) {
 		}
 	}
 	for _, dump := range slices.SortedStableFunc(slices.Values(dumps), func(a, b Dump) int { return compareHolders(a.Node, b.Node) }) {
+		for _, name := range dump.Directory.GetNodeNames() {
+			if record := p.nodes[name]; record != nil {
+				record.IsDraining = slices.Contains(dump.Directory.DrainingNodeNames, name)
+			}
+		}
 		for _, peer := range dump.Peers {
 			noteIdentity(peer.Name, peer.StoreId, peer.Incarnation)
 			if record := p.nodes[peer.Name]; record != nil {
@@ -163,7 +169,7 @@ func (p *Plan) inferIdentities(dumps []Dump) {
 		}
 	}
 	for _, g := range p.groups {
-		noteIdentity(g.record.Owner.Node, g.record.Owner.StoreId, g.record.OwnerIncarnation)
+		noteIdentity(g.record.Owner.Node, g.record.Owner.StoreId, g.record.GetEpochIncarnation())
 		for _, follower := range g.record.Followers {
 			if follower.State == wire.FollowerState_FOLLOWER_STATE_COUNTED {
 				noteIdentity(follower.Member.Node, follower.Member.StoreId, 0)
@@ -257,7 +263,6 @@ func (p *Plan) listUnknownNodes(directory *wire.NodeDirectory) []string {
 // ListValues returns every value of the rebuilt quorum but the cluster's record, by key.
 func (p *Plan) ListValues() map[string]proto.Message {
 	values := map[string]proto.Message{}
-	regionStates := map[string]wire.RegionState{}
 	for _, g := range p.groups {
 		record := g.record
 		values[quorum.GetGroupKey(record.Id)] = record
@@ -267,18 +272,13 @@ func (p *Plan) ListValues() map[string]proto.Message {
 		for _, volume := range record.Volumes {
 			values[quorum.TableVolumeNames.GetKey(volume.Name)] = &wire.NameRecord{GroupId: record.Id}
 		}
-		for _, report := range record.Reports {
-			if report.IsItemizable() {
-				regionStates[report.OldOwner.Region] = wire.RegionState_REGION_STATE_RESYNCING
-			}
-		}
 	}
 	for ids := range slices.Chunk(p.deletedGroupIDs, tombstonesPerRecord) {
 		values[quorum.GetDeletionKey(ids[0])] = &wire.DeletionRecord{GroupIds: ids}
 	}
 	for name, record := range p.nodes {
 		values[quorum.TableNodes.GetKey(name)] = record
-		values[quorum.TableRegions.GetKey(record.Region)] = &wire.RegionRecord{State: regionStates[record.Region]}
+		values[quorum.TableRegions.GetKey(record.Region)] = &wire.RegionRecord{State: p.regionStates[record.Region]}
 	}
 	return values
 }
