@@ -154,6 +154,8 @@ type group struct {
 	mirrorAbsenceTime time.Duration
 	// These are this coordinator's last successful verifications, which planRecord stores.
 	verifiedStandby, verifiedMirror, verifiedWitness *wire.VerifiedStandby
+	// verifiedEpoch is the epoch whose owner those followers have matched.
+	verifiedEpoch uint64
 	// mismatch is the last comparison that found a difference.
 	mismatch comparisonScope
 	// isInspecting is true while the standby is verified or lost writes are counted.

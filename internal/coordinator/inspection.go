@@ -145,6 +145,7 @@ func (c *Coordinator) verifyStandbys(task *eventloop.Task, owner *node, groups [
 		witness := record.FindFullWitness()
 		witnessVerification := c.describeVerification(witness)
 		applyResults = append(applyResults, func(result *wire.GroupResult) {
+			g.verifiedEpoch = record.Epoch
 			scope := comparisonScope{
 				epoch: record.Epoch, version: record.Version,
 				hasStandby: !result.IsStandbyOmitted, hasMirror: result.MirrorNode != "", hasWitness: result.WitnessNode != "",
@@ -201,6 +202,9 @@ func isVerificationValid(actual, required *wire.VerifiedStandby) bool {
 
 // planVerifiedStandby stores the verifications that still count, so that no election repeats them.
 func (c *Coordinator) planVerifiedStandby(g *group, edit *recordEdit) {
+	if g.verifiedEpoch != edit.record.Epoch { // The blocks of the present owner may differ.
+		g.verifiedStandby, g.verifiedMirror, g.verifiedWitness = nil, nil, nil
+	}
 	standby := edit.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
 	if isVerificationValid(g.verifiedStandby, c.describeVerification(standby)) && !proto.Equal(edit.record.VerifiedStandby, g.verifiedStandby) {
 		edit.editRecord().VerifiedStandby = g.verifiedStandby
