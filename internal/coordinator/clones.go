@@ -75,7 +75,7 @@ func (c *Coordinator) areCloneReplicasReady(
 func (c *Coordinator) planCloneAbandonment(g *group, cause recoveryCause) *wire.GroupRecord {
 	isKept := func(volume *wire.VolumeRecord) bool { return !volume.IsDeleting() }
 	if g.record.PendingClone == nil || cause == causeNone || g.recoveryFailure != recoveryFailureBlocked ||
-		isAwaitingFirstRecovery(g.record) || !slices.ContainsFunc(g.record.Volumes, isKept) {
+		mayHaveServedClone(g.record) || !slices.ContainsFunc(g.record.Volumes, isKept) {
 		return nil
 	}
 	c.logger.Warn("a failure has blocked a clone that was never served, so it is deleted",

@@ -6,16 +6,16 @@ import (
 )
 
 // A rebuild keeps a clone pending, so that it is not served without a remote copy. An owner that
-// the rebuild has not reached may have served it under a later record. Until the group's first
-// recovery has shown which is the case, no failure deletes the clone.
+// the rebuild has not reached may have served it under a later record. No failure deletes such a
+// clone, and it fails over like any volume.
 
-// isAwaitingFirstRecovery reports whether record comes from a rebuild, and no epoch has begun since.
-func isAwaitingFirstRecovery(record *wire.GroupRecord) bool { return record.MinNextEpoch != 0 }
+// mayHaveServedClone reports whether the pending clone of record may have had clients: no recovery
+// has followed the rebuild yet, or one has found a log beyond the clone's base.
+func mayHaveServedClone(record *wire.GroupRecord) bool {
+	return record.MinNextEpoch != 0 || record.GetFork() > uint64(store.BaseSequence)
+}
 
-// mayHaveServedClone reports whether r continues a pending clone whose clients have written, or may have.
-func (r *recovery) mayHaveServedClone() bool {
-	const baseEnd = uint64(store.BaseSequence)
-	markerCount := uint64(len(r.record.Snapshots))
-	mayHaveWrites := r.choice.fork > baseEnd+markerCount || r.choice.fork >= baseEnd && !r.choice.isLossless
-	return isAwaitingFirstRecovery(r.record) && mayHaveWrites
+// continuesServedClone reports whether r keeps the data of a pending clone that may have had clients.
+func (r *recovery) continuesServedClone() bool {
+	return mayHaveServedClone(r.record) && r.choice.fork >= uint64(store.BaseSequence)
 }

@@ -384,7 +384,7 @@ func (c *Coordinator) commitEpochs(task *eventloop.Task, recoveries []*recovery)
 			continue
 		}
 		// A forced promotion could serve an empty volume.
-		if r.record.PendingClone != nil && !r.choice.isLossless && !r.mayHaveServedClone() {
+		if r.record.PendingClone != nil && !r.choice.isLossless && !r.continuesServedClone() {
 			r.err = &blockedError{"the clone has lost its owner before it was served"}
 			continue
 		}

@@ -9,6 +9,7 @@ import (
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/capacity"
+	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/quorum"
@@ -175,6 +176,11 @@ func TestRebuildKeepsACloneWithoutARemoteCopyPending(t *testing.T) {
 				request := c.newCloneRequest("copy")
 				request.StandbyRegion = regionNames[west]
 				clone := c.startClone(request)
+				c.task.SleepFor(3 * time.Second)
+				// The marker of a deleted snapshot stays in the log, and is no sign of a client.
+				requireCommand(c, (*coordinator.Coordinator).CreateSnapshot, &epochvolv1.CreateSnapshotRequest{RequestId: 7, Target: "copy", Name: "s"})
+				c.task.SleepFor(time.Second)
+				requireCommand(c, (*coordinator.Coordinator).DeleteSnapshot, &epochvolv1.DeleteSnapshotRequest{RequestId: 8, Target: "copy", Name: "s"})
 				c.task.SleepFor(3 * time.Second)
 				c.loseQuorum()
 				if isOwnerAbsent {
