@@ -111,6 +111,27 @@
     - file: internal/coordinator/rebuild/records.go
       old: "range p.listUncountedStores()"
       new: "range p.listUncountedStores()[:0]"
+- name: rebuild-forgets-owner-incarnation
+  rule: A restored owner is recognized after a rebuild
+  test: TestRebuildDoesNotHideARestoredOwner
+  edits:
+    - file: internal/coordinator/rebuild/records.go
+      old: "record.EndedOwnerIncarnation = record.GetEpochIncarnation()"
+      new: "_ = record"
+- name: rebuild-activates-region
+  rule: A rebuild keeps a region failed or resyncing
+  test: TestRebuildKeepsTheStateOfARegion
+  edits:
+    - file: internal/coordinator/rebuild/regions.go
+      old: "maps.Copy(p.regionStates, "
+      new: "maps.Copy(maps.Clone(p.regionStates), "
+- name: verification-outlasts-epoch
+  rule: A comparison counts only for the owner that it included
+  test: TestVerificationDoesNotOutlastItsEpoch
+  edits:
+    - file: internal/coordinator/inspection.go
+      old: "g.verifiedEpoch != edit.record.Epoch"
+      new: "false"
 - name: retired-follower-discards
   rule: A removed follower keeps its ranges
   test: TestSeeds
@@ -3806,15 +3827,15 @@
   test: TestRebuildDoesNotAbandonServedClone
   edits:
     - file: internal/coordinator/rebuilt_clones.go
-      old: "return record.MinNextEpoch != 0"
-      new: "return false"
+      old: "record.MinNextEpoch != 0 || "
+      new: ""
 - name: rebuilt-clone-served
   rule: A rebuild of the quorum serves no clone that lacks a remote copy
   test: TestRebuildKeepsACloneWithoutARemoteCopyPending
   edits:
-    - file: internal/coordinator/rebuilt_clones.go
-      old: " && mayHaveWrites"
-      new: " && (true || mayHaveWrites)"
+    - file: internal/coordinator/epoch.go
+      old: "r.continuesServedClone() && next.Owner.Region != r.record.Owner.Region"
+      new: "r.continuesServedClone()"
 
 # Events and incidents.
 - name: failover-without-event
