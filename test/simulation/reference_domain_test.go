@@ -54,9 +54,16 @@ func TestReferenceThatIsNoHeartbeatPeerOfTheOwnerIsCompared(t *testing.T) {
 		nodes = slices.Delete(nodes, separateIndex, separateIndex+1)
 		nextOwner := nodes[(slices.Index(nodes, c.owner)+3)%len(nodes)]
 		for _, n := range nodes {
-			if c.setFailureDomain(n, "shared"); n != c.owner && n != nextOwner {
+			if n != c.owner && n != nextOwner {
 				c.drainNode(n)
 			}
+		}
+		// Once they share the domain, the owner has no contact with nextOwner unless that is its mirror.
+		c.waitUntilTrue(nextOwner.name+" is the mirror", func() bool {
+			return c.group.record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember().GetNode() == nextOwner.name
+		})
+		for _, n := range nodes {
+			c.setFailureDomain(n, "shared")
 		}
 		c.failOverFromDrainingOwner()
 		c.cutRegionPower(north, untilEnd)
