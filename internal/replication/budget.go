@@ -17,7 +17,7 @@ func (o *owner) isWithinLossWindow(sequence store.Sequence, now time.Duration) b
 		return false
 	case sequence <= o.confirmed && o.getReplyDelay(now) >= maxPacingDelay:
 		return true
-	case sequence > o.confirmed && !o.canEachFollowerStoreLog(now):
+	case sequence > o.confirmed && (!o.canEachFollowerStoreLog(now) || o.mustAwaitLateStandby(now)):
 		return false
 	case sequence > o.confirmed && (o.engine.isShuttingDown || isLargeRecord(&o.getEntry(sequence).record)):
 		return false

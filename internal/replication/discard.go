@@ -49,7 +49,8 @@ func (g *group) canDiscard(kind discardKind) bool {
 		return record.FindFollower(e.options.NodeName).Member.Region == record.Owner.Region && g.isOwnerProven()
 	case discardRebuiltCopy:
 		isConfirmed := store.Sequence(g.metadata.OptionalCopy.GetEnd()) <= g.horizon
-		return g.hasOptionalData() && isConfirmed && g.isOwnerProven() && !g.hasLostRemoteStore()
+		isEvictable := g.hasOptionalData() && isConfirmed && !e.store.HasUnpinnedRanges(g.id) // No relay reads those.
+		return isEvictable && g.isOwnerProven() && !g.hasLostRemoteStore()
 	case discardRangeStates: // The owner's reply to the standby's request adds that its holes are covered.
 		return g.hasOwnerStream() && !g.hasDrill() && !e.store.IsBaseSource(g.id)
 	case discardReleasedLog:

@@ -109,7 +109,7 @@ func (e *Engine) measureMirrorCopies(mirrors []*group, now time.Duration) {
 
 // evictMirrorCopies drops the first copies of mirrors that cover the store's excess.
 func (e *Engine) evictMirrorCopies(mirrors []*group, now time.Duration) {
-	s, settledBytes := &e.mirrors, e.getMinSettledBytes()
+	s, settledBytes := &e.mirrors, e.getLastingBytes(now)
 	// The store frees a dropped copy gradually, which must not cost the other copies.
 	excessBytes := e.allocator.GetExcessBytes(settledBytes)
 	if excessBytes <= s.freeingBytes {

@@ -92,8 +92,13 @@ func (e *Engine) getSettledBytes() uint64 {
 	return e.classSpace.transient.getSettledBytes(e.store.GetUsage().LiveBytes)
 }
 
-// getMinSettledBytes also omits the blocks of which the index does not know yet whether they are overwritten.
-func (e *Engine) getMinSettledBytes() uint64 {
+// getLastingBytes returns the bytes that can evict a mirror's copy. It also omits the blocks of which
+// the index does not know yet whether they are overwritten. Bytes that have made writes wait for
+// reserveReleaseDelay are not about to be freed: a slow disk needs their space for as long as its load lasts.
+func (e *Engine) getLastingBytes(now time.Duration) uint64 {
+	if now-max(e.classSpace.transient.lastReliefTime, e.startTime) > reserveReleaseDelay {
+		return e.store.GetUsage().LiveBytes
+	}
 	settledBytes := e.getSettledBytes()
 	return settledBytes - min(settledBytes, e.classSpace.transient.pendingBytes)
 }

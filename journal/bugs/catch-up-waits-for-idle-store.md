@@ -25,3 +25,5 @@ It then waited for the store to become idle.
 - By the code, a catch-up that other writes pause between two replies does not call `reclaimSpace`. No run has shown this.
 
 **Tests.** `TestCatchUpInPlaceFreesOverwrittenBlocks`. `TestCatchUpInPlaceWithinTheErrorOfTheLiveBytes` shows the second open case, and is expected to fail.
+
+**Later.** [An admitted catch-up](full-standby-never-catches-up.md) no longer depends on the live bytes, which ended the remaining case and its expected failure.

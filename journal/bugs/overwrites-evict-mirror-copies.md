@@ -8,6 +8,8 @@
 
 **Fix.** A node evicts by a lower bound of its settled bytes, and the controller's evictions omit the transient bytes too. Overwritten blocks are freed without delay from 84%, so that they do not keep a copy from starting either. The lower limit is deleted: 2 points still separate a copy's start from its eviction.
 
+Transient bytes that keep a node above 90% for 3 s count after all. Without that bound, nodes with a slow disk stayed at 95% with a quarter of their space in mirrors' copies, and [overwrites failed](two-slow-disks-cause-enospc.md).
+
 **Cost.** Up to one more step of the index in each tick, between 84% and 88%.
 
 **Test.** `TestOverwritesEvictNoMirrorCopy` fails without the fix. `TestEvictedMirrorCopyReturnsOnceItFitsWithAMargin` replaces the test of the lower limit.

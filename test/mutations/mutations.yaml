@@ -2169,8 +2169,36 @@
   test: TestExposedGroupRegainsProtectionOnANearlyFullStandby
   edits:
     - file: internal/replication/transfer/unpinning.go
-      old: "case protection == wire.Protection_PROTECTION_EXPOSED && g.getCompleteEnd() > 0:"
+      old: "case owner.Protection == wire.Protection_PROTECTION_EXPOSED && g.getCompleteEnd() > 0:"
       new: "case false:"
+- name: catch-up-not-admitted
+  rule: No fill limit applies to a catch-up whose result fits
+  test: TestFullStandbyCatchesUpOnMissedOverwrites
+  edits:
+    - file: internal/replication/transfer/unpinning.go
+      old: "g.backfill.admittedThrough = end"
+      new: ""
+- name: unreachable-witness-covers-holes
+  rule: A standby unpins only while a reachable follower holds its holes
+  test: TestFullStandbyKeepsItsStateWhileTheWitnessIsDown
+  edits:
+    - file: internal/replication/transfer_replica.go
+      old: "!r.owner.areStandbyHolesReachable(now)"
+      new: "false"
+- name: acknowledged-write-withheld
+  rule: A nearly full witness still gets an acknowledged write at once
+  test: TestWitnessBesideAStalledStandbyGetsEachAcknowledgedWriteAtOnce
+  edits:
+    - file: internal/replication/witness_release.go
+      old: "o.acknowledged <= o.confirmed && "
+      new: ""
+- name: rebuilt-standby-never-unpins
+  rule: A complete rebuilt standby catches up in place
+  test: TestFullRebuiltStandbyCatchesUpInPlace
+  edits:
+    - file: internal/replication/transfer/unpinning.go
+      old: "OptionalCopy != nil && g.getCompleteEnd() == 0"
+      new: "OptionalCopy != nil"
 - name: unused-relay-pin
   rule: A witness pins no state that its standby does not fetch
   test: TestTrimFreesTheWitnessOfAFullStandby
@@ -2684,7 +2712,7 @@
   test: TestOverwritesEvictNoMirrorCopy
   edits:
     - file: internal/replication/mirror_space.go
-      old: "e.getMinSettledBytes()"
+      old: "e.getLastingBytes(now)"
       new: "e.store.GetUsage().LiveBytes"
 - name: candidate-has-overwritten-fork
   rule: A recovery promotes no replica that the cut to its fork would empty

@@ -243,11 +243,13 @@ func TestFailoverCombinesUnpinnedRangesWithTheWitness(t *testing.T) {
 	})
 }
 
-// stallUnpinnedStandby lets other data take the space that the standby's catch-up counted on.
+// stallUnpinnedStandby lets the group grow during the standby's catch-up, once other data has filled that node.
 func (c *scenario) stallUnpinnedStandby() {
 	c.unpinStandby()
 	c.blockBackfills()
 	c.fillNodeExactly(c.standby, 97)
+	c.applyToVolumes(c.group, nbd.CommandWrite, c.group.record.Volumes[3:9])
+	c.task.SleepFor(2 * lossWindow)
 	c.blockSessions(nil)
 	c.task.SleepFor(2 * lossWindow)
 	if !c.standby.instance.store.HasUnpinnedRanges(c.group.id) {

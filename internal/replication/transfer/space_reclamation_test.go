@@ -3,12 +3,10 @@ package transfer
 import (
 	"crypto/sha3"
 	"errors"
-	"fmt"
 	"testing"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/store"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 const largeWriteBlockCount = 1024
@@ -70,16 +68,6 @@ func TestCatchUpInPlaceFreesOverwrittenBlocks(t *testing.T) {
 	standby := startOutdatedStandby(t, 1<<20)
 	standby.runBackfill()
 	standby.expectCopy(2)
-}
-
-func TestCatchUpInPlaceWithinTheErrorOfTheLiveBytes(t *testing.T) {
-	standby := startOutdatedStandby(t, 64<<10)
-	standby.runBackfill()
-	var err error
-	if actual := standby.group.getCompleteEnd(); actual != 2 {
-		err = fmt.Errorf("completeEnd=%d, expected 2", actual)
-	}
-	knownissue.ExpectFailure(t, "A catch-up at its limit can wait for an idle store", err, "completeEnd=1, expected 2")
 }
 
 func TestFullStoreRefusesVersionsWithoutACommit(t *testing.T) {
