@@ -144,7 +144,7 @@ func (g *Group) limitToAnsweredRecords(node string, tail *wire.GroupTail, now ti
 // IsFetchingInheritedLog reports whether a tail of the previous epoch is still to arrive. The end of
 // that fetch calls ScheduleConfirmation.
 func (g *Group) IsFetchingInheritedLog() bool {
-	return slices.ContainsFunc(g.tail.jobs, func(job *fetchJob) bool {
+	return g.getRecord() != nil && slices.ContainsFunc(g.tail.jobs, func(job *fetchJob) bool {
 		return job.isPending() && job.epoch != g.getEpoch() && uint64(g.replica.GetState().End) < g.getRecord().GetFork()
 	})
 }
