@@ -68,6 +68,13 @@ func (p Percent) GetBytes(totalBytes uint64) uint64 { return totalBytes / 100 * 
 // GetFraction returns p as a part of 1.
 func (p Percent) GetFraction() float64 { return float64(p) / 100 }
 
+// GetDigestLimitBytes returns the live bytes above which a node ends a verification that began at
+// startBytes. A returned region needs its verifications at any fill, so each gets some space.
+func GetDigestLimitBytes(startBytes, usableBytes uint64) uint64 {
+	limitBytes := max(RefusalLimit.GetBytes(usableBytes), startBytes+levelStep.GetBytes(usableBytes))
+	return max(min(limitBytes, OwnerLimit.GetBytes(usableBytes)), startBytes+evictionMargin.GetBytes(usableBytes))
+}
+
 // GetPlacementLimit returns the fill up to which a node has room, given the mean fill of its region.
 // Both are parts of 1.
 func GetPlacementLimit(meanFill float64) float64 {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/replication/transfer"
 	"github.com/epochvol/epochvol/internal/store"
@@ -94,6 +95,7 @@ func (g *group) checkPinLimit(pin *temporaryPin) error {
 }
 
 // addTemporaryPin pins pin.Sequence, which is at or above the horizon, until pin.Expiry.
+// A digest's pin retains each overwritten block, so it also ends before writes need that space.
 func (g *group) addTemporaryPin(pin *temporaryPin) error {
 	if err := g.checkPinLimit(pin); err != nil {
 		return err
@@ -101,8 +103,14 @@ func (g *group) addTemporaryPin(pin *temporaryPin) error {
 	g.temporaryPins = append(g.temporaryPins, pin)
 	g.applyPins()
 	g.engine.scheduler.SpawnTask(func(task *eventloop.Task) {
-		for g.hasTemporaryPin(pin) && g.engine.getTime() < pin.Expiry {
-			task.SleepFor(time.Second)
+		interval, maxLiveBytes := time.Second, uint64(math.MaxUint64)
+		if isDigest := pin.drillID == 0 && pin.Expiry != math.MaxInt64; isDigest {
+			usage := g.engine.store.GetUsage()
+			interval, maxLiveBytes = tickInterval, capacity.GetDigestLimitBytes(usage.LiveBytes, usage.UsableBytes)
+		}
+		for g.hasTemporaryPin(pin) && g.engine.getTime() < pin.Expiry && !pin.IsEvicted {
+			task.SleepFor(interval)
+			pin.IsEvicted = g.horizon > pin.Sequence && g.engine.store.GetUsage().LiveBytes > maxLiveBytes
 		}
 		g.removeTemporaryPin(pin)
 	})

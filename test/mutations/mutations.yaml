@@ -2199,6 +2199,13 @@
     - file: internal/replication/transfer/unpinning.go
       old: "OptionalCopy != nil && g.getCompleteEnd() == 0"
       new: "OptionalCopy != nil"
+- name: digest-pin-fills-node
+  rule: A verification ends before overwrites need the space of its pin
+  test: TestVerificationGivesItsSpaceToOverwrites
+  edits:
+    - file: internal/replication/pin.go
+      old: "g.horizon > pin.Sequence &&"
+      new: "false &&"
 - name: unused-relay-pin
   rule: A witness pins no state that its standby does not fetch
   test: TestTrimFreesTheWitnessOfAFullStandby

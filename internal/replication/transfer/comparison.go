@@ -76,6 +76,9 @@ func (c *comparison) computeDigests(task *eventloop.Task) error {
 		return cmp.Or(c.err, ErrReplicaChanged)
 	}
 	c.states = slices.DeleteFunc(c.states, c.canOmitState)
+	if c.err != nil && c.pin.IsEvicted { // A follower has then probably evicted its pin too.
+		return g.createEvictionError()
+	}
 	return cmp.Or(c.err, c.checkSnapshotsExist())
 }
 

@@ -152,6 +152,8 @@ type Follower interface {
 type Pin struct {
 	Sequence store.Sequence
 	Expiry   time.Duration
+	// IsEvicted means that the node has removed the pin, because writes need its space.
+	IsEvicted bool
 	// readerCount is the number of digests that a follower is computing at the pin.
 	readerCount int
 	// isForDigest is true from the owner's request for the pin until its request to release it.

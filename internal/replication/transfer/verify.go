@@ -89,6 +89,8 @@ func (g *Group) computeDigest(task *eventloop.Task, pin *Pin, request digestRequ
 	span := request.span
 	digest, err = g.readDigestStep(task, pin, request)
 	switch {
+	case pin.IsEvicted:
+		err = g.createEvictionError()
 	case err != nil:
 	case !g.hasPin(pin) || g.replica.IsVolumeDeleted(request.cursor.Volume):
 		err = ErrReplicaChanged
@@ -96,6 +98,11 @@ func (g *Group) computeDigest(task *eventloop.Task, pin *Pin, request digestRequ
 		err = fmt.Errorf("node %s has no snapshot at sequence %d", g.manager.options.NodeName, span.End)
 	}
 	return digest, err
+}
+
+func (g *Group) createEvictionError() error {
+	return fmt.Errorf("node %s ended the verification, because it has no space for the blocks that are overwritten meanwhile",
+		g.manager.options.NodeName)
 }
 
 func (g *Group) hasPin(pin *Pin) bool {
