@@ -39,8 +39,8 @@ func (o *owner) findFirstHeldSequence(now time.Duration) store.Sequence {
 // getUrgentEnd returns the last record that may be sent ahead of the fair order. That is the last
 // acknowledged one, but a promoted mirror knows which inherited records were held.
 func (o *owner) getUrgentEnd() store.Sequence {
-	if tail := &o.group.tail; o.confirmed < o.fork && tail.heldEpoch == o.epoch-1 && tail.firstHeldSequence > 0 {
-		return min(o.acknowledged, tail.firstHeldSequence-1)
+	if held := o.group.tail.heldReport; o.confirmed < o.fork && held.GetFirstHeldSequence() > 0 && store.Epoch(held.Epoch) == o.epoch-1 {
+		return min(o.acknowledged, store.Sequence(held.FirstHeldSequence-1))
 	}
 	return o.acknowledged
 }
@@ -60,9 +60,11 @@ func (o *owner) reportHeldReplies(now time.Duration) {
 	if len(p.heldReplies) == 0 {
 		o.engine.scheduler.PostCallback(p.sendHeldReplies)
 	}
-	p.heldReplies = append(p.heldReplies, &wire.GroupTail{
-		GroupId: uint64(o.group.id), Epoch: uint64(o.epoch), FirstHeldSequence: uint64(firstHeld),
-	})
+	report := &wire.GroupTail{GroupId: uint64(o.group.id), Epoch: uint64(o.epoch), FirstHeldSequence: uint64(firstHeld)}
+	if remote := o.findAdmittingStream(); remote != nil {
+		report.HeldDelayNanoseconds = int64(remote.peer.sender.flow.GetWorstDrainTime())
+	}
+	p.heldReplies = append(p.heldReplies, report)
 }
 
 // sendHeldReplies uses the lease session, since the log session queues behind the held records.
@@ -77,7 +79,7 @@ func (p *peer) sendHeldReplies() {
 func (e *Engine) applyHeldReplies(list *wire.TailList) {
 	for _, held := range list.Tails {
 		if g := e.groups[store.GroupID(held.GroupId)]; g != nil {
-			g.tail.heldEpoch, g.tail.firstHeldSequence = store.Epoch(held.Epoch), store.Sequence(held.FirstHeldSequence)
+			g.tail.heldReport = held
 		}
 	}
 }

@@ -204,7 +204,13 @@ func (s *stream) getLimit() store.Sequence {
 // isAwaitingFollowerEnd reports whether the next record is inherited, and the remote follower may
 // already have it from the previous owner or from a tail.
 func (s *stream) isAwaitingFollowerEnd() bool {
-	return !s.hasConfirmation && s.position < s.owner.fork && !s.isMirror()
+	o := s.owner
+	if s.hasConfirmation || s.position >= o.fork || s.isMirror() {
+		return false
+	}
+	// A drained owner leaves its final mark and little log, which is sent again to save a round trip.
+	isDrained := o.group.replyMark.epoch == o.epoch-1 && o.countBytesBetween(s.position, min(o.fork, o.appended)) <= maxMovedLogBytes
+	return !isDrained
 }
 
 // scheduleSend notes that the log has grown.

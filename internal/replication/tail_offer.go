@@ -36,19 +36,18 @@ type groupTail struct {
 	// A remote follower has stored the log of storedEpoch through storedEnd.
 	storedEpoch store.Epoch
 	storedEnd   store.Sequence
-	// firstHeldSequence is the last report of the owner of heldEpoch (held_replies.go).
-	heldEpoch         store.Epoch
-	firstHeldSequence store.Sequence
+	// heldReport is the last one from an owner (held_replies.go), or nil.
+	heldReport *wire.GroupTail
 }
 
 // tailOffer is a tail that no remote follower is known to hold.
 type tailOffer struct {
-	group *group
-	epoch store.Epoch
-	span  store.Range
-	// These two are those of wire.GroupTail.
-	largeSequences    []uint64
-	firstHeldSequence store.Sequence
+	group          *group
+	epoch          store.Epoch
+	span           store.Range
+	largeSequences []uint64
+	// heldReport is nil unless the owner of epoch has sent one.
+	heldReport *wire.GroupTail
 	// deadline is when the oldest write exceeds the loss window, or 0 if its age is unknown.
 	deadline      time.Duration
 	nextOfferTime time.Duration
@@ -58,7 +57,8 @@ type tailOffer struct {
 func (o *tailOffer) encodeTail(receipt grantReceipt) *wire.GroupTail {
 	tail := &wire.GroupTail{
 		GroupId: uint64(o.group.id), Epoch: uint64(o.epoch), Start: uint64(o.span.Start), End: uint64(o.span.End),
-		LargeSequences: o.largeSequences, FirstHeldSequence: uint64(o.firstHeldSequence),
+		LargeSequences:    o.largeSequences,
+		FirstHeldSequence: o.heldReport.GetFirstHeldSequence(), HeldDelayNanoseconds: o.heldReport.GetHeldDelayNanoseconds(),
 	}
 	if o.deadline != 0 && receipt.grantNanoseconds != 0 {
 		tail.DeadlineNanoseconds = receipt.grantNanoseconds + int64(o.deadline-receipt.time)
@@ -116,8 +116,8 @@ func (g *group) offerMirrorTail(delay time.Duration) {
 	if len(g.arrivals) > 0 && m.horizon >= store.Sequence(g.metadata.Record.GetFork()) {
 		offer.deadline = g.arrivals[0].startTime + LossWindow // An inherited write is older than its arrival.
 	}
-	if g.tail.heldEpoch == g.getEpoch() {
-		offer.firstHeldSequence = g.tail.firstHeldSequence
+	if held := g.tail.heldReport; store.Epoch(held.GetEpoch()) == g.getEpoch() {
+		offer.heldReport = held
 	}
 	g.offerTail(offer, delay)
 }

@@ -383,7 +383,7 @@ type PeerMessage_TailReply struct {
 }
 
 type PeerMessage_HeldReplies struct {
-	// On the lease session, from an owner to its mirror. Each tail has only its group, epoch and first_held_sequence.
+	// On the lease session, from an owner to its mirror. Each tail has only its group, its epoch and the two fields on held replies.
 	HeldReplies *TailList `protobuf:"bytes,480,opt,name=held_replies,json=heldReplies,proto3,oneof"`
 }
 
@@ -477,8 +477,10 @@ type GroupTail struct {
 	LargeSequences []uint64 `protobuf:"varint,480,rep,packed,name=large_sequences,json=largeSequences,proto3" json:"large_sequences,omitempty"`
 	// The owner has held back the replies from this sequence on, or none if it is 0.
 	FirstHeldSequence uint64 `protobuf:"varint,481,opt,name=first_held_sequence,json=firstHeldSequence,proto3" json:"first_held_sequence,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// How long the owner's answered records may need at the slowest permitted bandwidth. The held ones wait that long.
+	HeldDelayNanoseconds int64 `protobuf:"varint,482,opt,name=held_delay_nanoseconds,json=heldDelayNanoseconds,proto3" json:"held_delay_nanoseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GroupTail) Reset() {
@@ -556,6 +558,13 @@ func (x *GroupTail) GetLargeSequences() []uint64 {
 func (x *GroupTail) GetFirstHeldSequence() uint64 {
 	if x != nil {
 		return x.FirstHeldSequence
+	}
+	return 0
+}
+
+func (x *GroupTail) GetHeldDelayNanoseconds() int64 {
+	if x != nil {
+		return x.HeldDelayNanoseconds
 	}
 	return 0
 }
@@ -2863,7 +2872,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x0estore_position\x18\t \x01(\x04R\rstorePositionB\x06\n" +
 	"\x04kind\":\n" +
 	"\bTailList\x12.\n" +
-	"\x05tails\x18\x01 \x03(\v2\x18.epochvol.wire.GroupTailR\x05tails\"\xf2\x01\n" +
+	"\x05tails\x18\x01 \x03(\v2\x18.epochvol.wire.GroupTailR\x05tails\"\xa9\x02\n" +
 	"\tGroupTail\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -2871,7 +2880,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x03end\x18\x04 \x01(\x04R\x03end\x121\n" +
 	"\x14deadline_nanoseconds\x18\x05 \x01(\x03R\x13deadlineNanoseconds\x12(\n" +
 	"\x0flarge_sequences\x18\xe0\x03 \x03(\x04R\x0elargeSequences\x12/\n" +
-	"\x13first_held_sequence\x18\xe1\x03 \x01(\x04R\x11firstHeldSequence\"\xc2\x01\n" +
+	"\x13first_held_sequence\x18\xe1\x03 \x01(\x04R\x11firstHeldSequence\x125\n" +
+	"\x16held_delay_nanoseconds\x18\xe2\x03 \x01(\x03R\x14heldDelayNanoseconds\"\xc2\x01\n" +
 	"\x05Hello\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +

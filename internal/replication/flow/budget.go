@@ -216,3 +216,11 @@ func replaceTerm(sum *uint64, previous, next uint64) {
 func subtractSaturating(minuend, subtrahend uint64) uint64 {
 	return minuend - min(minuend, subtrahend)
 }
+
+// GetWorstDrainTime returns how long the budget of the link's region needs at the lowest bandwidth
+// for which the loss window is promised.
+func (l *Link) GetWorstDrainTime() time.Duration {
+	loadRate, guaranteedRate := max(l.region.bytesPerSecond, l.region.loadBytesPerSecond), float64(l.region.guarantee.BytesPerSecond)
+	budgetBytes := max(loadRate*BudgetTime.Seconds(), guaranteedRate*guaranteeTime.Seconds(), MinBudgetBytes)
+	return time.Duration(budgetBytes / max(loadRate/maxFallFactor, guaranteedRate, minPairRate) * float64(time.Second))
+}

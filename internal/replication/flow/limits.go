@@ -6,8 +6,11 @@ import "time"
 const (
 	// LossWindow is the promised bound of the lag.
 	LossWindow = 5 * time.Second
+	// It holds while the bandwidth is at least minPairRate, in bytes per second, and the load divided by maxFallFactor.
+	minPairRate, maxFallFactor = 500_000, 16
 	// BudgetTime is how long a link may need for its backlog at its measured rate. At a sixteenth
-	// of that rate it needs 4.2 s. The rest of LossWindow covers resends and the witness's takeover.
+	// of that rate it needs 4.2 s. The rest of LossWindow covers resends, the witness's takeover or
+	// the owner's crash (journal/loss-window-worst-cases.md).
 	BudgetTime = 260 * time.Millisecond
 	// MinBudgetBytes is the budget that needs no measured rate. It takes 3.1 s at the documented
 	// minimum of 0.5 MB/s. A node's links to one region share it.

@@ -14,7 +14,7 @@ import (
 // reaches those records last. The loss window leaves time to carry each byte once, so:
 //
 //   - The fetch waits while the owner's stream still delivers, and continues its partly sent record.
-//   - The records whose replies the owner held back wait for heldRecordDelay.
+//   - The records whose replies the owner held back wait until the answered ones must have left.
 //   - Neither a seal nor the next epoch ends the fetch. The new owner's stream continues after it.
 
 const (
@@ -27,9 +27,9 @@ const (
 	logPollInterval = 20 * time.Millisecond
 	// The replies of a reachable source can queue behind the windows of other followers for maxTailStallTime.
 	maxTailStallTime = 3 * fetchWindowTime
-	// heldRecordDelay leaves the link to the answered records of all groups and followers, even at a
-	// sixteenth of its rate. On a healthy link, a record whose reply was not reported still arrives in time.
-	heldRecordDelay = 4 * time.Second
+	// The held records leave the link to the answered ones of all groups and followers, for at most
+	// maxHeldDelay. On a healthy link, a record whose reply was not reported then still arrives in time.
+	maxHeldDelay = 4 * time.Second
 )
 
 var (
@@ -133,7 +133,8 @@ func (g *Group) limitToAnsweredRecords(node string, tail *wire.GroupTail, now ti
 	held, epoch := &g.tail.held, store.Epoch(tail.Epoch)
 	isChanged := held.epoch != epoch || held.firstSequence != tail.FirstHeldSequence
 	if isChanged && (tail.FirstHeldSequence != 0 || held.node == node) {
-		*held = heldRecords{node: node, epoch: epoch, firstSequence: tail.FirstHeldSequence, fetchTime: now + heldRecordDelay}
+		delay := min(time.Duration(tail.HeldDelayNanoseconds), maxHeldDelay)
+		*held = heldRecords{node: node, epoch: epoch, firstSequence: tail.FirstHeldSequence, fetchTime: now + delay}
 	}
 	if held.epoch != epoch || held.firstSequence <= tail.Start || now >= held.fetchTime {
 		return tail.End
