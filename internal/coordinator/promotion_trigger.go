@@ -60,8 +60,19 @@ func (n *node) getPeerSilence(peerName string) time.Duration {
 	return time.Duration(silence)
 }
 
-// getOwnerSilence returns for how long no remote follower of record has heard its owner.
-// It returns 0 unless all of them are reachable.
+// getIndividualSilence is getPeerSilence without the last stall of the peer's whole region.
+func (n *node) getIndividualSilence(peerName string) time.Duration {
+	silence := n.status.ConnectedNanoseconds
+	for _, contact := range n.status.Contacts {
+		if contact.Node == peerName {
+			silence = min(silence, contact.SilenceNanoseconds-contact.RegionStallNanoseconds)
+		}
+	}
+	return time.Duration(silence)
+}
+
+// getOwnerSilence returns for how long no remote follower of record has heard its owner, apart from
+// a stall from which the owner's region has resumed. It returns 0 unless all of them are reachable.
 func (c *Coordinator) getOwnerSilence(record *wire.GroupRecord, now time.Duration) time.Duration {
 	var silences []time.Duration
 	for _, follower := range record.Followers {
@@ -70,7 +81,7 @@ func (c *Coordinator) getOwnerSilence(record *wire.GroupRecord, now time.Duratio
 		case !n.isReachable(now):
 			return 0
 		default:
-			silences = append(silences, n.getPeerSilence(record.Owner.Node))
+			silences = append(silences, n.getIndividualSilence(record.Owner.Node))
 		}
 	}
 	if len(silences) == 0 {

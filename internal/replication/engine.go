@@ -81,6 +81,7 @@ type Engine struct {
 	tickCount                        uint64
 	connectedTime, lastRemoteContact time.Duration
 	remoteLeaseExpiry                time.Duration
+	regionContacts                   map[string]regionContact
 
 	groups         map[store.GroupID]*group
 	groupsByVolume map[string]*group
@@ -157,6 +158,7 @@ func NewEngine(options Options) (*Engine, error) {
 		sealedOwnerEpochs: map[store.GroupID]store.Epoch{},
 		sealedCatalogs:    map[store.GroupID]*wire.ExportCatalog{},
 		peers:             map[string]*peer{}, sessions: map[Session]*link{},
+		regionContacts: map[string]regionContact{},
 	}
 	e.allocator = capacity.NewAllocator(e.getSpaceUsage)
 	e.transfers = e.newTransferManager()

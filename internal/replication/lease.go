@@ -67,6 +67,7 @@ func (p *peer) getLastGrantTime(incarnation uint64) time.Duration {
 
 func (p *peer) noteContact(now time.Duration) {
 	p.hasContact, p.lastContactTime = true, now
+	p.engine.noteRegionContact(p.record.GetRegion(), now)
 	if e := p.engine; p.isRemote() && !p.isAwaitingLease(now) {
 		if now-e.lastRemoteContact > isolationTimeout {
 			e.connectedTime = now

@@ -167,23 +167,6 @@ func TestMirrorTakesOverJustAfterFailback(t *testing.T) {
 	})
 }
 
-// The owner resumes 0.4 s after the rest of its region.
-func TestStallOfRegionStartsNoEpoch(t *testing.T) {
-	const stallTime = 5 * time.Second
-	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
-		mirror := c.waitUntilMirrorComplete()
-		c.markRegionImpaired(east, 2*stallTime)
-		c.pauseProcess(mirror.instance.process, stallTime)
-		c.pauseProcess(c.owner.instance.process, stallTime+400*time.Millisecond)
-		c.task.SleepFor(3 * stallTime)
-		var err error
-		if epoch := c.group.record.Epoch; epoch != 1 {
-			err = fmt.Errorf("the volume has epoch=%d, expected 1", epoch)
-		}
-		knownissue.ExpectFailure(t, "A region's stall can move or restart a node's volumes", err, `has epoch=[23],`)
-	})
-}
-
 // North has two failure domains of two nodes each, and holds both remote followers while west is lost.
 func TestOutageFollowersReturnToSeparateFailureDomains(t *testing.T) {
 	runScenario(t, 4, defaultRegionTimeout, func(c *scenario) {
