@@ -35,7 +35,7 @@ func GenerateID() uint64 {
 // A zero request.RequestId is replaced, in a copy of request, with a random value.
 func (c *Client) CreateVolumes(ctx context.Context, request *epochvolv1.CreateVolumesRequest) (*epochvolv1.CreateVolumesResponse, error) {
 	if clone := request.GetClone(); clone != nil && len(clone.SourceGenerations) == 0 {
-		generations, err := c.listSourceGenerations(ctx, clone.Source)
+		generations, err := c.listSourceGenerations(ctx, clone)
 		if err != nil {
 			return nil, err
 		}

@@ -93,7 +93,7 @@ func (c *Coordinator) ListFailovers(_ *eventloop.Task, request *epochvolv1.ListF
 		names = []string{request.Name}
 	}
 	volumes, err := c.selectVolumes(names, "")
-	response := &epochvolv1.ListFailoversResponse{}
+	response := &epochvolv1.ListFailoversResponse{ListTime: wire.ConvertTime(c.getUnixNanoseconds())}
 	for _, selected := range volumes {
 		for _, report := range selected.group.record.Reports {
 			if selected.volume.Id <= report.LastVolumeId {

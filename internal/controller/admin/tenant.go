@@ -127,11 +127,12 @@ func (s tenantService) ListVolumes(ctx context.Context, request *epochvolv1.List
 }
 
 func (s tenantService) ListFailovers(ctx context.Context, request *epochvolv1.ListFailoversRequest) (*epochvolv1.ListFailoversResponse, error) {
-	failovers, err := listOwnItems(ctx, s, request.Name, func() ([]*epochvolv1.Failover, error) {
-		response, err := s.full.ListFailovers(ctx, request)
+	var response *epochvolv1.ListFailoversResponse
+	failovers, err := listOwnItems(ctx, s, request.Name, func() (_ []*epochvolv1.Failover, err error) {
+		response, err = s.full.ListFailovers(ctx, request)
 		return response.GetFailovers(), err
 	})
-	return &epochvolv1.ListFailoversResponse{Failovers: failovers}, err
+	return &epochvolv1.ListFailoversResponse{Failovers: failovers, ListTime: response.GetListTime()}, err
 }
 
 func (s tenantService) ListLostWrites(ctx context.Context, request *epochvolv1.ListLostWritesRequest) (*epochvolv1.ListLostWritesResponse, error) {
