@@ -35,6 +35,30 @@ func TestOwnerPassTicksEachOwnerOnceInBoundedSteps(t *testing.T) {
 	requireStep(false, true, false, false, false)
 }
 
+// An empty witness has a copy only while logStart is 0, and a tick trims the log after updateStreams.
+func TestTrimOfLogPrecedesAnotherTick(t *testing.T) {
+	mirror := newTestStream(newTestPeer())
+	o, witness := mirror.owner, newTestStream(mirror.peer)
+	mirror.setFollower(&wire.Follower{Role: wire.Role_ROLE_MIRROR})
+	witness.setFollower(&wire.Follower{Role: wire.Role_ROLE_WITNESS})
+	witness.owner, witness.hasConfirmation, witness.rangeBounds = o, true, []uint64{0, 0}
+	o.witness, o.group = witness, &group{metadata: &wire.ReplicaMetadata{}}
+	o.log.pushBack(logEntry{})
+	o.appended, o.acknowledged, o.confirmed = 1, 1, 1
+	countBefore := mirror.listOtherCopies(0).FollowerCount
+	o.trimLog(0)
+	if count := mirror.listOtherCopies(0).FollowerCount; countBefore != 1 || count != 0 {
+		t.Fatalf("FollowerCount changed from %d to %d, expected from 1 to 0", countBefore, count)
+	}
+	if !o.needsTick {
+		t.Fatal("needsTick=false although the list of complete copies has changed")
+	}
+	o.needsTick = false
+	if o.trimLog(0); o.needsTick {
+		t.Fatal("needsTick=true after the trim of an empty log")
+	}
+}
+
 // selectWitness replaces such a peer by the spare, long before it counts as unresponsive.
 func TestSilenceOfPeerActivatesIdleOwners(t *testing.T) {
 	p := &peer{record: &wire.NodeRecord{}, streamCount: 1}
