@@ -34,8 +34,9 @@ without tests. The decoders of `nbd` and `transport` grew, and the commit path b
   `generic_write_sync`, before the completion. FUA replaces that only for an overwrite without dirty metadata. The sync covers only the written range,
   so the first commit of a process, and of each segment, uses `fdatasync`. No test cuts a real disk's power.
 - **A write can outlive a killed process**, since the kernel frees a ring in the background. On a hung disk it could land after the next process has reused that
-  offset. The writer therefore holds `flock` on the segment, which lasts as long as the request references the open file, and `OpenFile` waits for it. This
-  hazard was reasoned, not observed; the test uses a duplicate descriptor in place of the request.
+  offset. The writer therefore holds `flock` on the segment, which lasts as long as the request references the open file, and `OpenFile` waits for it. The
+  test uses a duplicate descriptor in place of the request. An experiment used a real one, on ext4 over a loop device whose NBD server was paused. The killed writer
+  exited, and its successor got the directory lock at once. The successor's `OpenFile` waited for 2 s, and returned 9 ms after the disk resumed.
 - **The check for missing files** followed each commit with a `stat`, which can block. The loop uses `openat2` with `RESOLVE_CACHED`, and a thread if that fails.
 - **The simulation** takes the blocking path, because a started commit holds the log's mutex. Both paths share the encoding, the publication and the engine's completion.
 

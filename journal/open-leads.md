@@ -17,9 +17,7 @@ Independent tests of the fixes reported these. Each was seen once without a cont
 | Removals | With 4,037 lossy reports, `node remove` of a dead node took 14.7 s instead of 0.6 s. More reports could exceed its timeout | `verifyRemainingArchives` starts again with each retry |
 | Drains | A waiting `node drain` did not notice `--cancel`, and timed out | `waitUntilRolesRemoved` |
 | Returns | After a failed region returned past `rebuild_delay`, a node's `epochvol_replicas` exceeded its roles for a whole wait of 70 s, also after the failback, and at 91abe14 too. The replica had about 1 KiB. A simulated loss of the home region left no such replica: four seeds each with one or two local and remote copies, with and without lost writes. A controller's crash after the return, an abandoned move and several volumes were not simulated | The former mirror of a volume with `--local-copies 1` |
-| Planning | One of about 12,000 seeds of a prototype of clones panicked with "missed activation", apparently for an ordinary group with a spare. Such a group would wait for its next full pass | `active_groups.go` |
 | Simulation | Seed 7000421 of that test once ended `degraded`, with a complete standby and every write confirmed. The standby waited for room to return to its chosen region, and the listing said so. The group had filled all three nodes. The seed passes now | The random workload can grow the group beyond 88% of a node, which `checkRepaired` does not allow for |
-| Idle owners | Seeds 91103018 and 91505702 of `TestSeeds` panicked with "missed activation", which only `ChecksIdleGroups` detects. In both, the skipped tick would have sent `CompleteCopies`. The change that did not activate the owner was not traced | `sendCompleteCopies` has an input that `peerCondition` and `isIdle` omit |
 | Drills | Deleting the volume that a drill named ended the drill of its whole group | Unknown |
 
 Reviews found these tests less strict than they once were:

@@ -4971,3 +4971,26 @@
     - file: internal/coordinator/report_comparison.go
       old: "\t\treplaceSnapshotIDs(record)\n"
       new: ""
+- name: region-stall-counts-as-silence
+  rule: A stall of the owner's whole region promotes no mirror
+  test: TestStallOfRegionStartsNoEpoch
+  edits:
+    - file: internal/coordinator/promotion_trigger.go
+      old: "-contact.RegionStallNanoseconds"
+      new: ""
+- name: trimmed-log-gets-no-tick
+  rule: An owner gets a tick after its log is trimmed
+  test: TestTrimOfLogPrecedesAnotherTick
+  package: ./internal/replication
+  edits:
+    - file: internal/replication/owner.go
+      old: "o.activateOwner() // logStart"
+      new: "// logStart"
+- name: clone-ignores-failover-during-lookup
+  rule: A clone fails if its source has a lossy failover during the lookup of its generations
+  test: TestCloneNoticesFailoverDuringItsLookup
+  package: ./client
+  edits:
+    - file: client/clone.go
+      old: "age < time.Since(startTime)"
+      new: "false"
