@@ -87,8 +87,8 @@ func (e *Engine) advanceOwnerPass(ownerCount int, now time.Duration) (hasMore bo
 			pass.isRunning = false
 			e.deactivateIdleOwners(now)
 		} else if o := e.activeOwners[pass.nextIndex]; !o.isFenced {
+			o.needsTick = false // A tick that activates its own owner is followed by another.
 			o.runTick(now)
-			o.needsTick = false
 		}
 		pass.nextIndex++
 	}

@@ -1,11 +1,16 @@
 package replication
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/clock"
+	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/replication/flow"
+	"github.com/epochvol/epochvol/internal/replication/transfer"
+	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -37,25 +42,34 @@ func TestOwnerPassTicksEachOwnerOnceInBoundedSteps(t *testing.T) {
 
 // An empty witness has a copy only while logStart is 0, and a tick trims the log after updateStreams.
 func TestTrimOfLogPrecedesAnotherTick(t *testing.T) {
-	mirror := newTestStream(newTestPeer())
-	o, witness := mirror.owner, newTestStream(mirror.peer)
-	mirror.setFollower(&wire.Follower{Role: wire.Role_ROLE_MIRROR})
-	witness.setFollower(&wire.Follower{Role: wire.Role_ROLE_WITNESS})
-	witness.owner, witness.hasConfirmation, witness.rangeBounds = o, true, []uint64{0, 0}
-	o.witness, o.group = witness, &group{metadata: &wire.ReplicaMetadata{}}
+	const now = time.Hour
+	p := newTestPeer()
+	e, record := p.engine, &wire.GroupRecord{}
+	o := &owner{engine: e, appliedRecord: record, isForkConfirmed: true}
+	o.group = &group{engine: e, owner: o, metadata: &wire.ReplicaMetadata{Record: record}}
+	o.group.transfer = transfer.NewManager(transfer.Options{}).NewGroup(o.group.id, transferReplica{o.group})
+	e.scheduler = eventloop.NewScheduler(eventloop.NewRunner(&clock.Clock{}))
+	addStream := func(role wire.Role, end uint64) *stream {
+		s := &stream{owner: o, peer: p, isStarted: true, isActive: role != wire.Role_ROLE_WITNESS, position: 1, sentHorizon: 1}
+		s.setFollower(&wire.Follower{Role: role, HoldsCopy: true})
+		s.hasConfirmation, s.end, s.rangeBounds = true, store.Sequence(end), []uint64{0, end}
+		return s
+	}
+	o.standby, o.witness = addStream(wire.Role_ROLE_STANDBY, 1), addStream(wire.Role_ROLE_WITNESS, 0)
+	o.mirror = addStream(wire.Role_ROLE_MIRROR, 0)
+	o.mirror.sentCopies = o.mirror.listOtherCopies(now)
+	if count := o.mirror.sentCopies.FollowerCount; count != 2 {
+		t.Fatalf("FollowerCount=%d before the trim, expected 2", count)
+	}
 	o.log.pushBack(logEntry{})
-	o.appended, o.acknowledged, o.confirmed = 1, 1, 1
-	countBefore := mirror.listOtherCopies(0).FollowerCount
-	o.trimLog(0)
-	if count := mirror.listOtherCopies(0).FollowerCount; countBefore != 1 || count != 0 {
-		t.Fatalf("FollowerCount changed from %d to %d, expected from 1 to 0", countBefore, count)
+	o.appended, o.durable, o.acknowledged, o.confirmed = 1, 1, 1, 1
+	o.activateOwner()
+	for range 3 {
+		e.ownerPass = ownerPass{isRunning: true}
+		e.advanceOwnerPass(math.MaxInt, now)
 	}
-	if !o.needsTick {
-		t.Fatal("needsTick=false although the list of complete copies has changed")
-	}
-	o.needsTick = false
-	if o.trimLog(0); o.needsTick {
-		t.Fatal("needsTick=true after the trim of an empty log")
+	if count := o.mirror.sentCopies.FollowerCount; o.isActive || count != 1 {
+		t.Fatalf("isActive=%t and the mirror has FollowerCount=%d, expected false and 1", o.isActive, count)
 	}
 }
 

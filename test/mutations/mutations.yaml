@@ -4986,6 +4986,14 @@
     - file: internal/replication/owner.go
       old: "o.activateOwner() // logStart"
       new: "// logStart"
+- name: tick-discards-its-activation
+  rule: A tick that activates its own owner is followed by another
+  test: TestTrimOfLogPrecedesAnotherTick
+  package: ./internal/replication
+  edits:
+    - file: internal/replication/idle.go
+      old: "\t\t\to.runTick(now)\n"
+      new: "\t\t\to.runTick(now)\n\t\t\to.needsTick = false\n"
 - name: clone-ignores-failover-during-lookup
   rule: A clone fails if its source has a lossy failover during the lookup of its generations
   test: TestCloneNoticesFailoverDuringItsLookup
