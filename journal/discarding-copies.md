@@ -40,6 +40,7 @@ Every change of the followers is an action, and `Set.ApplyActions` passes each t
 | Replica | Proof |
 |---|---|
 | A mirror in the owner's region | The owner has reported on this version of the record |
+| A former mirror in another region | The owner hears a permanent standby whose range from 0 reaches `max_end`, the fork with which the group left that region. Or the next row. |
 | Any other | The counted standby is complete, responsive, compared and not optional, by that report, and the same transaction does not change it |
 | The reference, or a source for a repair | None suffices |
 | A lost store | Its node has registered another store with this quorum, or was removed. Otherwise it needs the proof of an existing one. |
@@ -58,7 +59,7 @@ Every change of the followers is an action, and `Set.ApplyActions` passes each t
 |---|---|
 | Retain a former mirror in the target, as for the home region | Rejected. That is how the bug was hidden for home regions: the target is policy, and a drain or a full node overrides it. |
 | Panic on an action without proof | Rejected. The controller would crash on each plan of that group. |
-| Accept an incomplete standby whose prefix contains the former mirror's | Not built. It would free the space of a returning region sooner, and needs the end of both replicas in the record and the status. Each finished catch-up frees one mirror's copy anyway. |
+| Accept an incomplete standby whose prefix contains the former mirror's | Built, with `max_end` and `standby_complete_end`. It was first rejected, on the guess that each finished catch-up frees one mirror's copy anyway. An independent test showed two nodes on which none could finish: each had one volume's standby and the other's former mirror, and the region stayed `resyncing`. |
 | Require a remote copy before a local mirror goes | Rejected. A drain would wait for a failed region, and the documented size relies on mirrors that give way. |
 | Take an unknown store for present | Rejected. Flushes could then rely on a store that may be gone. It counts as lost for protection, and as present for discards. |
 

@@ -20,7 +20,7 @@ func (c *Coordinator) decodeReplicas(record *wire.GroupRecord, status *wire.Grou
 		}
 		// A returning region can answer an owner before the controller has heard it.
 		if c.regions[replica.Region].isFailed() {
-			replica.Progress.IsProtecting = false
+			replica.Progress.IsProtecting, replica.Progress.CompleteEnd = false, 0
 		}
 		// The record lists the copies of that region as unverified only from its next change on.
 		if replica.Integrity == replicaset.Verified && c.needsComparison(record, follower) {

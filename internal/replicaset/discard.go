@@ -45,9 +45,14 @@ func (s Set) isReplacedByOwner(replica *Replica) bool {
 	return s.IsOwnerReported && replica.Region == s.Owner.Region && !replica.isIrreplaceable()
 }
 
-// IsReplacedByStandby reports whether the group survives the loss of the owner's region without replica.
+// IsReplacedByStandby reports whether a reachable, permanent standby has every range of replica.
 func (s Set) IsReplacedByStandby(replica *Replica) bool {
-	return !replica.isIrreplaceable() && slices.ContainsFunc(s.Replicas, coversRemoteRanges)
+	// The standby may need the space of former mirrors to catch up, so it need not be complete for those.
+	containsFormerMirror := func(r Replica) bool {
+		return replica.MaxEnd > 0 && r.Progress.CompleteEnd >= replica.MaxEnd && !r.Progress.IsEvictable
+	}
+	isReplaced := slices.ContainsFunc(s.Replicas, coversRemoteRanges) || slices.ContainsFunc(s.Replicas, containsFormerMirror)
+	return isReplaced && !replica.isIrreplaceable()
 }
 
 // coversRemoteRanges reports whether r alone makes the group survive the loss of the owner's

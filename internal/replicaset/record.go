@@ -36,6 +36,7 @@ func DecodeRecord(record *wire.GroupRecord, status *wire.GroupStatus, getStoreSt
 			Integrity:      decodeIntegrity(record, follower.Member.Node),
 			Number:         follower.Number,
 			RetainedEnd:    follower.RetainedEnd,
+			MaxEnd:         follower.MaxEnd,
 			IsLost:         storeState != StoreListed,
 			IsLossUnproven: storeState == StoreUnknown,
 			Progress:       Progress{IsReported: status != nil},
@@ -65,6 +66,7 @@ func (s Set) EncodeFollowers(record *wire.GroupRecord) {
 			IsSuccessor:   r.IsSuccessor,
 			AwaitedNode:   r.AwaitedNode,
 			RetainedEnd:   r.RetainedEnd,
+			MaxEnd:        r.MaxEnd,
 		}
 	}
 }
@@ -108,7 +110,7 @@ func decodeProgress(record *wire.GroupRecord, status *wire.GroupStatus, follower
 		progress.IsProtecting = status.Protection == wire.Protection_PROTECTION_PROTECTED
 		progress.IsEvictable = follower.ReplacedNode != "" || status.OptionalCopy != nil
 		progress.IsEvicted = status.OptionalCopy.GetIsEvicted()
-		progress.AbsentEnd = status.AbsentStandbyEnd
+		progress.AbsentEnd, progress.CompleteEnd = status.AbsentStandbyEnd, status.StandbyCompleteEnd
 	case role == Standby && state == Learner:
 		progress.IsComplete, progress.IsCurrent = status.IsLearnerReady, status.IsLearnerReady
 	case role == Witness && state == Counted:

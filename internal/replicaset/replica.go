@@ -94,6 +94,8 @@ type Progress struct {
 	IsEvictable bool
 	// IsEvicted means that the node has discarded the copy for lack of space.
 	IsEvicted bool
+	// CompleteEnd is the sequence through which a standby that the owner hears holds the group.
+	CompleteEnd uint64
 	// AbsentEnd is the confirmed sequence through which an unresponsive standby holds the group.
 	AbsentEnd uint64
 }
@@ -108,6 +110,8 @@ type Replica struct {
 	Number uint64
 	// RetainedEnd is the sequence through which a suspended standby holds the group, or 0.
 	RetainedEnd uint64
+	// MaxEnd is a sequence that a former mirror's copy does not exceed, or 0 if none is known.
+	MaxEnd uint64
 	// IsLost means that the quorum lists another store for the node, or none.
 	IsLost bool
 	// IsLossUnproven means that the node has not confirmed that, so the store may still exist.

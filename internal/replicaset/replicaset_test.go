@@ -42,6 +42,8 @@ func TestCanRemove(t *testing.T) {
 		{"lost standby", func(_, s *Replica) { s.IsLost = true }, false},
 		{"local mirror without a standby", func(r, s *Replica) { r.Role, r.Region, s.IsLost = Mirror, "east", true }, true},
 		{"remote mirror without a standby", func(r, s *Replica) { r.Role, s.IsLost = Mirror, true }, false},
+		{"mirror within the standby's prefix", func(r, s *Replica) { r.MaxEnd, s.Progress = 5, Progress{CompleteEnd: 5} }, true},
+		{"mirror beyond the standby's prefix", func(r, s *Replica) { r.MaxEnd, s.Progress = 5, Progress{CompleteEnd: 4} }, false},
 		{"covered remote mirror", func(r, _ *Replica) { r.Role = Mirror }, true},
 		{"unknown store without a standby", func(r, s *Replica) { r.IsLost, r.IsLossUnproven, s.IsLost = true, true, true }, false},
 		{"covered unknown store", func(r, _ *Replica) { r.IsLost, r.IsLossUnproven = true, true }, true},
@@ -126,7 +128,7 @@ func createRecord() *wire.GroupRecord {
 		{Role: Witness, IsFullWitness: true},
 		{Role: Mirror, HoldsCopy: true},
 		{Role: Mirror, State: Learner, HoldsCopy: true, IsSuccessor: true},
-		{Role: Standby, State: Retired, RetainedEnd: 7},
+		{Role: Standby, State: Retired, RetainedEnd: 7, MaxEnd: 8},
 	}}
 	for index, follower := range record.Followers {
 		follower.Number = uint64(index + 1)

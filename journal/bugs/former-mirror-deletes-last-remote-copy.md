@@ -8,6 +8,6 @@
 
 **Fix.** A replica outside the owner's region goes only once the standby replaces it, whatever its role. [One rule](../discarding-copies.md) now covers every action.
 
-**Tests.** `TestFormerMirrorKeepsTheLastRemoteCopy`, `TestCanRemove`, and the simulation's check of every discard.
+**Tests.** `TestFormerMirrorKeepsTheLastRemoteCopy`, `TestCanRemove`, and the simulation's check of every discard. The first fix let such a copy block a full node, which the two tests `TestFullNodeGivesUpAFormerMirror...` cover.
 
-**Cost.** A former mirror keeps its space, and a drain of its node waits, until the standby is complete and compared. During a region's outage that includes `rebuild_delay`. With one local copy, a failover or a switchover needs one more commit for each group, which removes the mirror.
+**Cost.** A former mirror keeps its space, and a drain of its node waits, until a reachable standby has all its writes. During a region's outage that includes `rebuild_delay`. With one local copy, a failover or a switchover needs one more commit for each group, which removes the mirror.

@@ -82,6 +82,29 @@ func TestFullNodeGivesUpAFormerMirrorThatTheStandbyReplaces(t *testing.T) {
 	})
 }
 
+// The old owner has all that the former mirror has, and may need the space of such copies to catch up.
+func TestFullNodeGivesUpAFormerMirrorBeforeTheStandbyHasCaughtUp(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		mirror := c.waitUntilMirrorComplete()
+		c.cutRegionPower(east, 20*time.Second)
+		c.waitUntilEpoch(2)
+		c.task.SleepFor(2 * time.Second)
+		c.connectToOwner()
+		c.writeBlocks(2, 3)
+		c.restartNode(c.findNode(c.group.record.Owner.Node)) // A later fork exceeds the old owner's copy.
+		c.waitUntilEpoch(3)
+		c.blockBackfills()
+		c.waitUntilRegionState(east, wire.RegionState_REGION_STATE_RESYNCING)
+		c.task.SleepFor(5 * time.Second)
+		c.requireCopy(mirror)
+		c.fillNodeExactly(mirror, capacity.EvictionLimit+2)
+		c.waitUntilTrue("the copy is freed", func() bool { return getReplicaEnd(mirror.instance.getReplica(c.group).ReplicaState) == 0 })
+		if c.hasWholeLog(c.owner) {
+			c.reportFailure("the standby %s has caught up, and the scenario needs an incomplete one", c.owner.name)
+		}
+	})
+}
+
 // rebuildAfterColdStart loses the quorum and restarts every node that runs, so that no process
 // remembers the stores of the others.
 func (s *simulation) rebuildAfterColdStart(task *eventloop.Task) {
