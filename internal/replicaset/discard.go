@@ -49,7 +49,7 @@ func (s Set) isReplacedByOwner(replica *Replica) bool {
 func (s Set) IsReplacedByStandby(replica *Replica) bool {
 	// The standby may need the space of former mirrors to catch up, so it need not be complete for those.
 	containsFormerMirror := func(r Replica) bool {
-		return replica.MaxEnd > 0 && r.Progress.CompleteEnd >= replica.MaxEnd && !r.Progress.IsEvictable
+		return !r.Progress.IsEvictable && replica.MaxEnd > 0 && r.Progress.CompleteEnd >= replica.MaxEnd
 	}
 	isReplaced := slices.ContainsFunc(s.Replicas, coversRemoteRanges) || slices.ContainsFunc(s.Replicas, containsFormerMirror)
 	return isReplaced && !replica.isIrreplaceable()

@@ -85,7 +85,7 @@ func (i *instance) observeDiscards() {
 		}
 		i.contents.replicas[g.id] = after
 		// An epoch cuts what it did not inherit, and checkRecordDiscards has judged what a record releases.
-		if after.epoch != before.epoch || !keepsReplica(replica.Record, i.name) {
+		if after.epoch != before.epoch || !keepsReplica(replica.Record, i.name) || !keepsReplica(g.record, i.name) {
 			continue
 		}
 		if dropped := subtractRanges(before.ranges, after.ranges); len(dropped) > 0 {
@@ -149,6 +149,9 @@ func (s *simulation) checkDiscard(g *groupModel, n *node, discarded replicaConte
 	}
 	if missing := subtractRanges(ranges, reachable); len(missing) > 0 {
 		s.reportFailure("node %s %s the ranges %v of %s, and no reachable store has %v", n.name, action, ranges, e, missing)
+	}
+	if action == actionRelease { // A retirement raises the floor to all that the owner has counted.
+		remote = append(remote, store.Range{Start: store.Sequence(e.floor), End: math.MaxUint64})
 	}
 	if missing := subtractRanges(ranges, remote); len(missing) > 0 && regionNames[n.region] != g.record.Owner.Region {
 		s.reportFailure("node %s %s the ranges %v of %s, and no other remote store has %v", n.name, action, ranges, e, missing)
