@@ -137,11 +137,16 @@ func (p *planner) findSuspendedStandby(t remoteTarget) *replicaset.Replica {
 	if t.standby.Holder != nil {
 		return nil
 	}
-	return p.Replicas.FindLast(func(r *replicaset.Replica) bool {
+	isSuspended := func(r *replicaset.Replica) bool {
 		hasCopy := r.Role == replicaset.Standby && r.Content == replicaset.Full && !r.IsLost
 		isRegionFree := r.Region != p.Owner.Region && p.isStandbyRegion(t, r.Region)
 		return hasCopy && isRegionFree && !p.needsRebuild(p.cluster.GetNode(r.Node))
+	}
+	// A copy in a failed region must not hide one whose node only restarts.
+	outsideFailedRegion := p.Replicas.FindLast(func(r *replicaset.Replica) bool {
+		return isSuspended(r) && p.cluster.GetNode(r.Node).RegionState != RegionFailed
 	})
+	return cmp.Or(outsideFailedRegion, p.Replicas.FindLast(isSuspended))
 }
 
 // fillRemoteSlots gives each vacant slot a node, in a region that the other slot does not use.

@@ -435,3 +435,17 @@ func TestSharedRegionTransitions(t *testing.T) {
 		}, []string{"add-counted west-1 standby, stop-counting north-2"}},
 	})
 }
+
+// The former owner in the failed region is listed after the standby that has restarted.
+func TestRestartedStandbyReturnsBesideACopyInAFailedRegion(t *testing.T) {
+	t.Parallel()
+	f := newFixture()
+	f.failRegion("north")
+	f.getReplica("west-1").Status, f.getReplica("north-1").Status = replicaset.Retired, replicaset.Retired
+	f.addReplica("north-2", replicaset.Standby, replicaset.Retired, replicaset.Full)
+	f.addReplica("west-2", replicaset.Witness, replicaset.Counted, replicaset.LogOnly)
+	f.reportProgress()
+	if actual, expected := f.describePlan(), "add-counted west-1 standby"; !strings.Contains(actual, expected) {
+		t.Errorf("the plan is %q, expected %q", actual, expected)
+	}
+}
