@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochvol/epochvol/internal/quorum"
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -37,7 +40,7 @@ func TestCopyMadeAfterSnapshotDeletionIsNoBase(t *testing.T) {
 		request := c.newCloneRequest("copy")
 		request.Clone.Snapshot = "nightly"
 		clone := c.startClone(request)
-		c.deleteSnapshot("nightly")
+		c.commitSnapshotDeletion("nightly")
 		c.task.SleepFor(3 * time.Second)
 		c.blockSessions(func(from *endpoint) bool { // The witness still has the overwritten block.
 			return isLog(from) || isBulk(from) && !c.isOwnerSession(from)
@@ -90,4 +93,13 @@ func TestPinOfEarlierEpochIsNoBase(t *testing.T) {
 		c.blockSessions(nil)
 		c.restartNode(c.standby) // It then gets every record again.
 	})
+}
+
+// commitSnapshotDeletion deletes a snapshot as a controller does that has not seen a clone's record yet.
+func (c *scenario) commitSnapshotDeletion(name string) {
+	next := proto.CloneOf(c.group.record)
+	next.Version, next.Revision, next.FindSnapshot(name).IsDeleting = next.Version+1, 0, true
+	change := quorum.Change{Key: quorum.GetGroupKey(next.Id), Value: wire.MarshalMessage(next)}
+	c.applyTransaction(c.quorum.leader, quorum.Transaction{Changes: []quorum.Change{change}})
+	c.waitUntilTrue("the snapshot is removed", func() bool { return c.group.record.FindSnapshot(name) == nil })
 }
