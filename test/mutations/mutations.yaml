@@ -557,7 +557,7 @@
       new: ""
 - name: sealed-mirror-keeps-tail
   rule: A sealed mirror offers its unconfirmed writes to the remote followers
-  test: TestSealedMirrorSuppliesTheTailOfAPausedOwner
+  test: TestSealedMirrorSuppliesTheTailOfAnOwnerThatItHears
   edits:
     - file: internal/replication/seal.go
       old: "g.offerMirrorTail(sealedOfferDelay)"
@@ -578,7 +578,7 @@
       new: "storeRecords = r.storeTailRecords"
 - name: silent-owners-mirror-keeps-tail
   rule: The mirror of a silent owner offers its unconfirmed writes without a controller
-  test: TestMirrorSuppliesTheTailOfAnOwnerThatRestartsWithoutAController
+  test: TestMirrorOffersTheWritesAfterAConfirmedLargeWrite
   edits:
     - file: internal/replication/engine.go
       old: "e.offerTailsOfAbsentOwners(now)"
@@ -609,8 +609,8 @@
   test: TestRestartedMirrorSuppliesTheTailOfAnAbsentOwner
   edits:
     - file: internal/replication/tail_offer.go
-      old: "if m.getEnd() < g.end {"
-      new: "if false {"
+      old: "if member.GetNode() == e.options.NodeName &&"
+      new: "if member == record.GetOwner() && member.GetNode() == e.options.NodeName &&"
 - name: unregistered-mirror-not-contacted
   rule: The followers of a silent owner connect to its mirror too
   test: TestRestartedMirrorSuppliesTheTailOfAnAbsentOwner
@@ -680,7 +680,7 @@
   edits:
     - file: internal/coordinator/move_drain.go
       old: "results[index].IsDraining &&"
-      new: "false &&"
+      new: "results[index].IsDraining && false &&"
 - name: report-ignores-mirror-contact
   rule: A report counts the loss window from the last contact with any holder of the tail
   test: TestReportCountsTheLossWindowFromTheLossOfTheMirror

@@ -427,3 +427,17 @@ func TestUnregisteredOwnerOffersItsTailToTheSpare(t *testing.T) {
 		}
 	})
 }
+
+// The owner reaches only its mirror, so only the seal starts the mirror's offer.
+func TestSealedMirrorSuppliesTheTailOfAnOwnerThatItHears(t *testing.T) {
+	runScenario(t, 2, 10*time.Second, func(c *scenario) {
+		c.waitUntilMirrorComplete()
+		c.network.isCallLost = func(_ *node, request *wire.NodeRequest) bool { return request.GetFetch() != nil }
+		write := c.writeUnconfirmed(nil)
+		c.blockSessions(func(from *endpoint) bool {
+			return c.isOwnerSession(from) && from.node.region != from.remote.node.region
+		})
+		c.startOwnerChange("takeover")
+		c.requireWriteSurvives(write)
+	})
+}
