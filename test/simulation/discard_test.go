@@ -257,6 +257,10 @@ func (s *simulation) rebuildWithAbsentNode(task *eventloop.Task, g *groupModel) 
 	absent.killProcess()
 	s.beginOutage(absent, delay+s.chooseDuration(5*time.Second, 20*time.Second))
 	task.SleepFor(delay)
+	// A rebuild may forget an epoch that has never served, which the model cannot represent.
+	for slices.ContainsFunc(s.groups, func(g *groupModel) bool { return !g.getCurrentEpoch().isForkConfirmed }) {
+		task.SleepFor(100 * time.Millisecond)
+	}
 	s.rebuildAfterColdStart(task)
 	task.SleepFor(s.chooseDuration(0, 10*time.Second))
 }
