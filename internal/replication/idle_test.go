@@ -57,17 +57,21 @@ func TestTrimOfLogPrecedesAnotherTick(t *testing.T) {
 	}
 	o.standby, o.witness = addStream(wire.Role_ROLE_STANDBY, 1), addStream(wire.Role_ROLE_WITNESS, 0)
 	o.mirror = addStream(wire.Role_ROLE_MIRROR, 0)
-	o.mirror.sentCopies = o.mirror.listOtherCopies(now)
+	runTicks := func() {
+		o.activateOwner()
+		for range 3 {
+			e.ownerPass = ownerPass{isRunning: true}
+			e.advanceOwnerPass(math.MaxInt, now)
+		}
+	}
+	o.log.pushBack(logEntry{})
+	o.appended, o.durable, o.confirmed = 1, 1, 1
+	runTicks()
 	if count := o.mirror.sentCopies.FollowerCount; count != 2 {
 		t.Fatalf("FollowerCount=%d before the trim, expected 2", count)
 	}
-	o.log.pushBack(logEntry{})
-	o.appended, o.durable, o.acknowledged, o.confirmed = 1, 1, 1, 1
-	o.activateOwner()
-	for range 3 {
-		e.ownerPass = ownerPass{isRunning: true}
-		e.advanceOwnerPass(math.MaxInt, now)
-	}
+	o.acknowledged = 1
+	runTicks()
 	if count := o.mirror.sentCopies.FollowerCount; o.isActive || count != 1 {
 		t.Fatalf("isActive=%t and the mirror has FollowerCount=%d, expected false and 1", o.isActive, count)
 	}

@@ -101,7 +101,8 @@ type zeroingLookup struct {
 	hasData bool
 }
 
-// listZeroingLookups selects the first waiting zeroings whose blocks no earlier waiting write touches.
+// listZeroingLookups selects the first waiting zeroings whose blocks no earlier waiting write or
+// zeroing touches. Either would outdate the result.
 func (o *owner) listZeroingLookups() (lookups []zeroingLookup) {
 	var earlierWrites []*store.Record
 	var blockCount uint64
@@ -112,12 +113,11 @@ func (o *owner) listZeroingLookups() (lookups []zeroingLookup) {
 			return record.Volume == volume && record.Offset < blocks.End*store.BlockSizeBytes &&
 				record.Offset+record.Length > blocks.Start*store.BlockSizeBytes
 		}
-		if w.record.Kind == store.KindWrite {
-			earlierWrites = append(earlierWrites, &w.record)
-		} else if w.zeroing == zeroingUnknown && blocks.Start < blocks.End && !slices.ContainsFunc(earlierWrites, overlapsBlocks) {
+		if w.zeroing == zeroingUnknown && blocks.Start < blocks.End && !slices.ContainsFunc(earlierWrites, overlapsBlocks) {
 			lookups = append(lookups, zeroingLookup{write: w, volume: volume, blocks: blocks})
 			blockCount += blocks.End - blocks.Start
 		}
+		earlierWrites = append(earlierWrites, &w.record)
 	}
 	return lookups
 }

@@ -336,8 +336,10 @@ func (i *instance) completeOperation(o *operation) {
 		s.countPath("request refused")
 		if errors.Is(err, nbd.ErrNoSpace) {
 			s.countPath("write refused for lack of space")
-		}
-		if !i.hasDiskError && i.filterReadError(err) != nil && (!errors.Is(err, nbd.ErrNoSpace) || !s.faults.allowsFullDisk) {
+			if checkErr := i.checkSpaceRefusal(o); checkErr != nil && !i.hasDiskError {
+				s.reportFailure("%s got ENOSPC although %v", o, checkErr)
+			}
+		} else if !i.hasDiskError && i.filterReadError(err) != nil {
 			s.reportFailure("%s failed without a disk fault: %v", o, err)
 		}
 		return

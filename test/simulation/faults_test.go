@@ -32,6 +32,8 @@ type faultState struct {
 	maxDiskLossCount  int
 	forcedEpochs      []*epochModel
 	allowsFullDisk    bool
+	// fullUntil is when each host ceases to explain ENOSPC.
+	fullUntil [maxHostCount]time.Duration
 	// hasHiddenRestore means that no running process knew a restored follower's later state.
 	hasHiddenRestore bool
 	// hasHiddenOwnerRestore is the same for an owner. The scenario then checks the report itself.

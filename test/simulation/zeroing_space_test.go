@@ -74,6 +74,25 @@ func TestZeroingOfSectorsFreesTheBlocksOfAFullOwner(t *testing.T) {
 	})
 }
 
+// The first trim leaves nothing for the others to free.
+func TestOverlappingTrimsSucceedOnAFullOwner(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.faults.allowsFullDisk = true
+		volumes := c.useLargeGroup(10)[:1]
+		c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
+		c.fillNodeExactly(c.owner, 99)
+		connection := c.openVolume(c.owner, c.group, volumes[0])
+		c.requireSuccess(c.awaitConnection(c.task, connection))
+		var trims []*operation
+		for range 4 {
+			trims = append(trims, c.submitRequest(connection, nbd.Request{Command: nbd.CommandTrim, Length: store.BlockSizeBytes}))
+		}
+		for _, trim := range trims {
+			c.requireSuccess(c.awaitOperation(c.task, trim))
+		}
+	})
+}
+
 func TestUnalignedZeroingFreesSpaceWhenEveryNodeIsFull(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		c.faults.allowsFullDisk = true

@@ -1,0 +1,126 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// ENOSPC needs a full node and a request that needs space (docs/nbd.md, "Writes that need space").
+// An owner decides on its followers' last reports, so each condition still counts lossWindow later.
+
+// minRefusalPercent is the documented fill from which a node can cause ENOSPC. It is not the
+// engine's constant, which a defect could change.
+const minRefusalPercent = 90
+
+// observeFill runs after each change of the store.
+func (i *instance) observeFill() {
+	s := i.simulation
+	if s.faults.allowsFullDisk && i.isFullWith(0) {
+		s.extendFault(&s.faults.fullUntil[i.node.index], lossWindow)
+	}
+}
+
+func (i *instance) isFullWith(addedBytes uint64) bool {
+	return (i.store.GetClaimedBytes()+addedBytes)*100 >= i.store.GetUsableBytes()*minRefusalPercent
+}
+
+// getTouchedBlocks returns the blocks that o covers wholly or in part.
+func (o *operation) getTouchedBlocks() (startBlock, endBlock uint64) {
+	endOffset := o.request.Offset + uint64(o.request.Length)
+	return o.request.Offset / store.BlockSizeBytes, (endOffset + store.BlockSizeBytes - 1) / store.BlockSizeBytes
+}
+
+func (o *operation) getStoredBytes() uint64 {
+	startBlock, endBlock := o.getTouchedBlocks()
+	return (endBlock - startBlock) * store.BlockSizeBytes
+}
+
+// checkSpaceRefusal returns an error unless the manual permits ENOSPC for o.
+func (i *instance) checkSpaceRefusal(o *operation) error {
+	s, record := i.simulation, o.connection.group.record
+	isFull := func(name string) bool { return s.findNode(name).isFullFor(o) }
+	isOverfull := func(name string) bool { return s.findNode(name).isOverfullFor(o) }
+	switch {
+	case !s.faults.allowsFullDisk || !slices.ContainsFunc(record.ListNodes(), isFull) && !isFull(i.name):
+		return errors.New("no node of its group is full" + i.describeFills(o))
+	case !o.isWrite():
+		return errors.New("it stores nothing")
+	case o.mayStoreInHole(), i.mayRetainOverwrittenBlocks(o.connection.group), i.mayLackRemoteVersions(o),
+		slices.ContainsFunc(record.ListNodes(), isOverfull):
+		return nil
+	}
+	return errors.New("it adds no block on the owner or the standby" + i.describeFills(o))
+}
+
+func (n *node) isFullFor(o *operation) bool {
+	s := n.simulation
+	return s.now < s.faults.fullUntil[n.index] || n.instance != nil && n.instance.isFullWith(o.getStoredBytes())
+}
+
+func (n *node) isOverfullFor(o *operation) bool {
+	if n.instance == nil {
+		return false
+	}
+	usage := n.instance.store.GetUsage()
+	return usage.LiveBytes+o.getStoredBytes() > usage.UsableBytes+usage.CapacityBytes/64
+}
+
+// mayStoreInHole reports whether o covers a block that has had no data at some time since its submission.
+// A trim or write-zeroes counts only if it covers a block in part: it then replaces that block, and
+// adds an index version for the hole.
+func (o *operation) mayStoreInHole() bool {
+	if o.request.Command != nbd.CommandWrite && o.getStoredBytes() == uint64(o.request.Length) {
+		return false
+	}
+	e := o.connection.epoch
+	startBlock, endBlock := o.getTouchedBlocks()
+	for sequence := o.minSequence; sequence <= uint64(len(e.log)); sequence++ {
+		state := e.getVolumeState(o.connection.volume, sequence)
+		for block := startBlock; block < endBlock; block++ {
+			if !slices.ContainsFunc(state[block*blockSectorCount:][:blockSectorCount], e.isDataWrite) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// mayRetainOverwrittenBlocks reports whether g has a snapshot, or a pin for a clone.
+func (i *instance) mayRetainOverwrittenBlocks(g *groupModel) bool {
+	return len(g.record.Snapshots) > 0 || len(i.getReplica(g).ReplicaState.Pins) > 0
+}
+
+// mayLackRemoteVersions reports whether the standby is unreachable or has missed writes, while no
+// witness is known to be reachable with free space.
+func (i *instance) mayLackRemoteVersions(o *operation) bool {
+	s, e := i.simulation, o.connection.epoch
+	isReachable := func(follower *wire.Follower) bool {
+		if follower == nil {
+			return false
+		}
+		n := s.findNode(follower.Member.Node)
+		faultEnd := max(s.faults.stoppedUntil[n.index], s.faults.pathImpairedUntil[i.node.index][n.index])
+		return n.instance != nil && faultEnd < s.now-lossWindow
+	}
+	standby := e.group.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
+	witness := e.group.record.FindCountedFollower(wire.Role_ROLE_WITNESS)
+	hasStandby := isReachable(standby) && e.followers[standby.Number].completeEnd >= e.confirmed
+	return !hasStandby && (!isReachable(witness) || s.findNode(witness.Member.Node).isFullFor(o))
+}
+
+func (i *instance) describeFills(o *operation) string {
+	e := o.connection.epoch
+	text := fmt.Sprintf(": the owner %s is %d%% full with confirmed=%d", i.name, i.node.getFillPercent(), e.confirmed)
+	for _, follower := range e.group.record.Followers {
+		if n := i.simulation.findNode(follower.Member.Node); n.instance != nil {
+			text += fmt.Sprintf("; %s %s is %d%% full with rangeBounds=%v",
+				follower.Role, n.name, n.getFillPercent(), e.followers[follower.Number].rangeBounds)
+		}
+	}
+	return text
+}
