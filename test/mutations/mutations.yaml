@@ -4994,6 +4994,13 @@
     - file: internal/replication/idle.go
       old: "\t\t\to.runTick(now)\n"
       new: "\t\t\to.runTick(now)\n\t\t\to.needsTick = false\n"
+- name: zeroing-looked-up-behind-zeroing
+  rule: A zeroing is looked up only after the earlier ones that overlap it
+  test: TestOverlappingTrimsSucceedOnAFullOwner
+  edits:
+    - file: internal/replication/zeroing.go
+      old: "earlierWrites = append(earlierWrites, &w.record)"
+      new: "if w.record.Kind == store.KindWrite {\nearlierWrites = append(earlierWrites, &w.record)\n}"
 - name: clone-ignores-failover-during-lookup
   rule: A clone fails if its source has a lossy failover during the lookup of its generations
   test: TestCloneNoticesFailoverDuringItsLookup
