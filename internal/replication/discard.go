@@ -50,7 +50,7 @@ func (g *group) canDiscard(kind discardKind) bool {
 	case discardRebuiltCopy:
 		isConfirmed := store.Sequence(g.metadata.OptionalCopy.GetEnd()) <= g.horizon
 		isEvictable := g.hasOptionalData() && isConfirmed && !e.store.HasUnpinnedRanges(g.id) // No relay reads those.
-		return isEvictable && g.isOwnerProven() && !g.hasLostRemoteStore()
+		return isEvictable && !g.transfer.MayCatchUpInPlace() && g.isOwnerProven() && !g.hasLostRemoteStore()
 	case discardRangeStates: // The owner's reply to the standby's request adds that its holes are covered.
 		return g.hasOwnerStream() && !g.hasDrill() && !e.store.IsBaseSource(g.id)
 	case discardReleasedLog:

@@ -12,7 +12,7 @@
 - The owner's answer that reachable followers hold the holes follows the measurement, which can take long.
 - Above 97% each piece frees its older versions before the next, since the margin is also the loss window's reserve.
 - A refused admission is repeated, also on an unpinned replica, after 2 s or ten times the measurement's duration.
-- A rebuilt standby with unpinned ranges is not evicted, since no relay could read what would remain.
+- A rebuilt standby with unpinned ranges is not evicted, since no relay could read what would remain. Nor is one whose catch-up has not been refused: both versions would reach the eviction's limit before the catch-up's.
 
 **Cost.** A full standby has no state of its own during each catch-up, where it used to keep an outdated one. If the volume grows meanwhile, the catch-up stops in that state until there is space. A standby near its limit reads the index entries of its holes for each attempt.
 

@@ -2663,7 +2663,8 @@
       new: "isHeardWithin(contactTimeout,"
 - name: unproven-owner-copy-evicted
   rule: A mirror evicts no copy unless the owner's process is heard
-  test: TestMirrorKeepsItsCopyAtAnyFillWithoutAProvenOwner
+  package: ./internal/replication
+  test: TestMirrorCopyIsNeitherEvictedNorFreeableWithoutEachPartOfTheProof
   edits:
     - file: internal/replication/discard.go
       old: "record.Owner.Region && g.isOwnerProven()"
