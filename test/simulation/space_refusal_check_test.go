@@ -70,7 +70,7 @@ func (n *node) isOverfullFor(o *operation) bool {
 	return usage.LiveBytes+o.getStoredBytes() > usage.UsableBytes+usage.CapacityBytes/64
 }
 
-// mayStoreInHole reports whether o covers a block that has had no data at some time since its submission.
+// mayStoreInHole reports whether o covers a block that has had no data of its own at some time since its submission.
 // A trim or write-zeroes counts only if it covers a block in part: it then replaces that block, and
 // adds an index version for the hole.
 func (o *operation) mayStoreInHole() bool {
@@ -78,11 +78,13 @@ func (o *operation) mayStoreInHole() bool {
 		return false
 	}
 	e := o.connection.epoch
+	// A clone may share the blocks of its first entry with its source, so an overwrite frees none.
+	isOwnData := func(sequence uint16) bool { return e.isDataWrite(sequence) && e.log[sequence-1].clonedWrites == nil }
 	startBlock, endBlock := o.getTouchedBlocks()
 	for sequence := o.minSequence; sequence <= uint64(len(e.log)); sequence++ {
 		state := e.getVolumeState(o.connection.volume, sequence)
 		for block := startBlock; block < endBlock; block++ {
-			if !slices.ContainsFunc(state[block*blockSectorCount:][:blockSectorCount], e.isDataWrite) {
+			if !slices.ContainsFunc(state[block*blockSectorCount:][:blockSectorCount], isOwnData) {
 				return true
 			}
 		}
@@ -90,9 +92,9 @@ func (o *operation) mayStoreInHole() bool {
 	return false
 }
 
-// mayRetainOverwrittenBlocks reports whether g has a snapshot, or a pin for a clone.
+// mayRetainOverwrittenBlocks reports whether g has a snapshot or a pin, or is the base of a clone.
 func (i *instance) mayRetainOverwrittenBlocks(g *groupModel) bool {
-	return len(g.record.Snapshots) > 0 || len(i.getReplica(g).ReplicaState.Pins) > 0
+	return len(g.record.Snapshots) > 0 || len(i.getReplica(g).ReplicaState.Pins) > 0 || i.store.IsBaseSource(g.id)
 }
 
 // mayLackRemoteVersions reports whether the standby is unreachable or has missed writes, while no
