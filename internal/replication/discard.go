@@ -53,8 +53,11 @@ func (g *group) canDiscard(kind discardKind) bool {
 		return isEvictable && !g.transfer.MayCatchUpInPlace() && g.isOwnerProven() && !g.hasLostRemoteStore()
 	case discardRangeStates: // The owner's reply to the standby's request adds that its holes are covered.
 		return g.hasOwnerStream() && !g.hasDrill() && !e.store.IsBaseSource(g.id)
-	case discardReleasedLog:
-		return g.hasOwnerStream() && !g.inbound.isFlowing && g.membership.GetLoadRole() == wire.Role_ROLE_WITNESS
+	case discardReleasedLog: // The owner may not know yet that the standby's disk is lost.
+		standby := record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember()
+		isStandbyLost := standby != nil && e.isStoreLost(standby)
+		isWitness := g.membership.GetLoadRole() == wire.Role_ROLE_WITNESS
+		return g.hasOwnerStream() && !g.inbound.isFlowing && isWitness && !isStandbyLost
 	default:
 		standby := record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember()
 		isWitness := g.membership != nil && !g.holdsRemoteCopy() // A retired one cannot tell the owner.

@@ -5002,6 +5002,14 @@
     - file: internal/replication/zeroing.go
       old: "earlierWrites = append(earlierWrites, &w.record)"
       new: "if w.record.Kind == store.KindWrite {\nearlierWrites = append(earlierWrites, &w.record)\n}"
+- name: witness-released-beside-lost-standby
+  rule: A witness keeps its ranges once it knows that the standby's store is lost
+  test: TestWitnessRefusesReleaseOnceTheStandbyStoreIsLost
+  package: ./internal/replication
+  edits:
+    - file: internal/replication/discard.go
+      old: "standby != nil && e.isStoreLost(standby)"
+      new: "standby != nil && false"
 - name: clone-ignores-failover-during-lookup
   rule: A clone fails if its source has a lossy failover during the lookup of its generations
   test: TestCloneNoticesFailoverDuringItsLookup
