@@ -134,6 +134,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Node faults, measured at the client](node-faults-at-the-client.md)
 - [Node faults again: stalls, a delayed mirror, and power loss](node-fault-stalls.md)
 - [PostgreSQL through a region loss](postgresql.md)
+- [What the fixes of lost data cost on the main job](cost-of-data-fixes.md)
 
 ## Tests
 
