@@ -15,7 +15,9 @@ const (
 	// After maxDrainTime, every write that was answered before the drain has left the region.
 	maxDrainTime = flow.LossWindow
 	// An owner answers from memory within 0.3 s. A slow node's takeover waits this long for one that does not.
-	drainCallTimeout = time.Second
+	replacedOwnerDrainTimeout = time.Second
+	// A planned move fails with its drain, so that call tolerates every round trip that the seal does.
+	plannedDrainTimeout = sealTimeout + flow.DrainReplyTimeout
 )
 
 // drainAndMove runs the moves of owner's groups, each as soon as its log is drained.
@@ -31,7 +33,7 @@ func (c *Coordinator) drainAndMove(task *eventloop.Task, owner *node, moves []*r
 	moves = listPending(moves)
 	for deadline := c.getTime() + maxDrainTime; len(moves) > 0; {
 		var ended []*recovery
-		ended, moves = c.drainLogs(task, owner, moves, deadline)
+		ended, moves = c.drainLogs(task, owner, moves, plannedDrainTimeout, deadline)
 		if len(ended) > 0 {
 			c.SpawnTask(func(task *eventloop.Task) { c.finishDrainedMoves(task, ended) })
 		}
@@ -54,18 +56,20 @@ func (c *Coordinator) drainReplacedOwners(task *eventloop.Task, recoveries []*re
 
 func (c *Coordinator) awaitDrainedLogs(task *eventloop.Task, owner *node, moves []*recovery) {
 	for deadline := c.getTime() + maxDrainTime; len(moves) > 0; {
-		_, moves = c.drainLogs(task, owner, moves, deadline)
+		_, moves = c.drainLogs(task, owner, moves, replacedOwnerDrainTimeout, deadline)
 	}
 }
 
 // drainLogs makes one call to owner. It returns the moves whose drain has ended or failed, and the others.
-func (c *Coordinator) drainLogs(task *eventloop.Task, owner *node, moves []*recovery, deadline time.Duration) (ended, draining []*recovery) {
+func (c *Coordinator) drainLogs(
+	task *eventloop.Task, owner *node, moves []*recovery, callTimeout, deadline time.Duration,
+) (ended, draining []*recovery) {
 	request := &wire.SealRequest{IsPreview: true, DrainsLog: true}
 	for _, r := range moves {
 		r.group.isBusy = true
 		request.Records = append(request.Records, r.record)
 	}
-	results := c.callSeal(task, owner, request, drainCallTimeout+recordTimeout*time.Duration(len(moves)))
+	results := c.callSeal(task, owner, request, callTimeout+recordTimeout*time.Duration(len(moves)))
 	for index, r := range moves {
 		// Only a planned move can wait for an owner that does not answer.
 		if results == nil && r.cause.isPlanned() || r.group.isDeleted || r.group.record.Revision != r.record.Revision {

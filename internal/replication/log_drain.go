@@ -17,9 +17,7 @@ import (
 const (
 	maxMovedLogBytes = 32 << 10
 	// drainHoldTime is how long after a drain request the log stays short, for the seal or the next request.
-	drainHoldTime = 2 * time.Second
-	// A drain request is answered once all of its groups are drained, or after drainReplyTimeout.
-	drainReplyTimeout = 300 * time.Millisecond
+	drainHoldTime     = 2 * time.Second
 	drainPollInterval = 5 * time.Millisecond
 )
 
@@ -32,7 +30,7 @@ func (e *Engine) drainLogs(task *eventloop.Task, records []*wire.GroupRecord) *w
 			g.owner.drainDeadline = e.getTime() + drainHoldTime
 		}
 	}
-	for deadline := e.getTime() + drainReplyTimeout; e.getTime() < deadline && slices.ContainsFunc(owners, (*owner).isDraining); {
+	for deadline := e.getTime() + flow.DrainReplyTimeout; e.getTime() < deadline && slices.ContainsFunc(owners, (*owner).isDraining); {
 		task.SleepFor(drainPollInterval)
 	}
 	response := &wire.NodeResponse{}

@@ -52,4 +52,6 @@ const (
 	suspensionTime = 10 * time.Second
 	// A follower that lacks a write acknowledged MaxFollowerLag ago is not current.
 	MaxFollowerLag = 2 * time.Second
+	// A drain request is answered once all of its groups are drained, or after DrainReplyTimeout.
+	DrainReplyTimeout = 300 * time.Millisecond
 )
