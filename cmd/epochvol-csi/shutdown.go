@@ -60,6 +60,8 @@ func startShutdownUnit(ctx context.Context) error {
 		"--property", "After=network-online.target network.target "+string(scopePattern.Find(controlGroup)),
 		"--property", "ExecStop=-"+nodeProgramPath+" attachment unmount-at-shutdown",
 		"--property", "ExecStopPost=-"+nodeProgramPath+" attachment disconnect-at-shutdown",
+		// A sync that waits for a silent device ends only with ExecStopPost, so systemd must not wait for it first.
+		"--property", "KillMode=process",
 		"--property", "TimeoutStopSec=5min", nodeProgramPath, "--version")
 	if err != nil {
 		return errors.Join(err, stopErr)

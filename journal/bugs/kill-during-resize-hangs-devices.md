@@ -25,3 +25,6 @@ Nothing outside the process can send a reply on a Unix socket, so closing that g
 **Cost.** A busy device pauses for about 0.1 s longer when it grows. A reply passes one more atomic load.
 
 **Tests.** `TestKernelDeviceSurvivesKillDuringResize`, `TestChangeOfSizeWaitsOnlyForWithheldReply`, `TestKernelDeviceKeepsItsSizeAfterItsConnectionHasClosed` and `TestDisconnectionLeavesKernelDeviceConnected`.
+
+**Open in Kubernetes.** An independent test killed the server during the drain, under containerd 1.6.20. The child stayed in the container's cgroup, so the runtime started no successor, and every volume of the node stopped.
+It showed in one run, and the repetitions timed out on a busy machine. Moving the children out of that cgroup before their system call has not been tried.

@@ -9,6 +9,9 @@
 **Fix.** The container's postStart hook starts a transient unit on the node, after that scope and the network. It runs the shutdown commands of `epochvol-attach.service`.
 Rejected: the kubelet's graceful shutdown, which is off by default; a preStop hook, which systemd does not run; and a server that delays its exit, which cannot keep the network up.
 
+An independent test of this fix rebooted a node whose storage was unreachable, and it still hung after 850 s. systemd waited for the blocked `sync` before it disconnected the devices.
+With `KillMode=process` as a drop-in, that reboot took 307 s. The unit now has it. The test below checks only the property, since the case takes five minutes.
+
 **Cost.** A copy of `epochvol` in `/var/lib/epochvol-csi`. A node without systemd, or one that cannot run that copy, still needs a drain.
 
 **Test.** `TestCSIGrowsBesideReaderAndUnmountsAtReboot`, in a guest with systemd and without a kubelet. The guests with kubelets have no systemd, and show only that the hook does no harm there.

@@ -44,6 +44,7 @@ func TestCSIGrowsBesideReaderAndUnmountsAtReboot(t *testing.T) {
 	t.Log("The mount outlasts a container, and a reboot writes its dirty pages.")
 	h.RunScript("systemctl stop first.scope")
 	startContainer("second")
+	h.expectOutput("systemctl show -P KillMode epochvol-shutdown", "process")
 	h.RunScript("echo unsynced >/srv/writer/file")
 	h.RebootSystem()
 	startContainer("third")
