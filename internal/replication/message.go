@@ -35,6 +35,8 @@ type Session interface {
 	IsCongested(interval time.Duration) bool
 	// SetPathCongested stops the duplicates that silence causes, while isCongested is true.
 	SetPathCongested(isCongested bool)
+	// HasReceivedWithin reports whether any byte has arrived from another region within interval.
+	HasReceivedWithin(interval time.Duration) bool
 	// GetPartialBytes returns what has arrived of the messages that are not yet delivered.
 	GetPartialBytes() int
 	// GetQueuedBytes returns the size of the messages that are not yet completely sent.

@@ -17,8 +17,11 @@ type pendingSeal struct {
 	seal   *wire.PendingSeal
 }
 
-// sealGroups seals each record's epoch and describes the replicas, in one step of the loop.
-// The reply waits until the seals, and everything that it describes, are durable.
+// A seal discards the log in flight, which can be seconds of a slow link. So it waits for the log of a silent
+// owner. The budget has left maxSealDelay after the owner's suspicion, and the controller's call allows 2 s.
+const maxSealDelay, sealPollInterval = 1250 * time.Millisecond, 20 * time.Millisecond
+
+// sealGroups serves every kind of SealRequest.
 func (e *Engine) sealGroups(request *wire.SealRequest, reply func(*wire.NodeResponse)) {
 	if request.IsFence {
 		reply(e.fenceGroups(request.Records))
@@ -28,6 +31,31 @@ func (e *Engine) sealGroups(request *wire.SealRequest, reply func(*wire.NodeResp
 		e.scheduler.SpawnTask(func(task *eventloop.Task) { reply(e.drainLogs(task, request.Records)) })
 		return
 	}
+	isReceiving := func(record *wire.GroupRecord) bool {
+		g := e.groups[store.GroupID(record.Id)]
+		return g != nil && g.isSilentOwnerLogArriving()
+	}
+	if request.IsPreview || !slices.ContainsFunc(request.Records, isReceiving) {
+		e.sealAndDescribeGroups(request, reply)
+		return
+	}
+	e.scheduler.SpawnTask(func(task *eventloop.Task) {
+		for deadline := e.getTime() + maxSealDelay; e.getTime() < deadline && slices.ContainsFunc(request.Records, isReceiving); {
+			task.SleepFor(sealPollInterval)
+		}
+		e.sealAndDescribeGroups(request, reply)
+	})
+}
+
+// isSilentOwnerLogArriving reports whether a suspected owner's kernel is still sending the log to this remote follower.
+func (g *group) isSilentOwnerLogArriving() bool {
+	e := g.engine
+	return g.isRemoteFollower() && e.peers[g.metadata.Record.Owner.Node].isSuspected(e.getTime()) && (tailReceiver{g}).IsLogArriving()
+}
+
+// sealAndDescribeGroups seals each record's epoch and describes the replicas, in one step of the loop.
+// The reply waits until the seals, and everything that it describes, are durable.
+func (e *Engine) sealAndDescribeGroups(request *wire.SealRequest, reply func(*wire.NodeResponse)) {
 	now := e.getTime()
 	results := make([]*wire.SealResult, len(request.Records))
 	for index, record := range request.Records {
@@ -61,8 +89,8 @@ func (g *group) sealEpoch() {
 	g.metadata.SealedEpoch = record.Epoch
 	g.metadata.SealedEnd = uint64(g.end)
 	bufferedRecords := g.transfer.TakeTailBuffer()
-	if p := e.peers[record.Owner.Node]; g.isRemoteFollower() && p.isSuspected(e.getTime()) && (tailReceiver{g}).IsLogArriving() {
-		e.closeLink(p.accepted[LaneLog]) // A paused owner's kernel would keep sending what the seal discards.
+	if g.isSilentOwnerLogArriving() {
+		e.closeLink(e.peers[record.Owner.Node].accepted[LaneLog]) // A paused owner's kernel would keep sending what the seal discards.
 	}
 	g.keepInterruptedRecord()
 	g.inbound = inboundStream{}

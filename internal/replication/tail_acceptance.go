@@ -11,7 +11,8 @@ import (
 
 // This file is the remote follower's part of tail_offer.go.
 
-// A log session without a batch for logIdleTimeout has delivered what the owner's kernel still held.
+// A log session without a byte for logIdleTimeout has delivered what the owner's kernel still held.
+// Batches are no such measure: stripes that share a slow link can complete none for seconds.
 const logIdleTimeout = 250 * time.Millisecond
 
 // acceptTailOffer starts to fetch the tails that the node lacks, oldest first, and replies with the others.
@@ -69,7 +70,7 @@ func (r tailReceiver) GetValidEnd(tail *wire.GroupTail) store.Sequence {
 
 func (r tailReceiver) IsLogArriving() bool {
 	receiver := r.inbound.receiver
-	return r.inbound.isFlowing && !receiver.link.isClosed && r.engine.getTime()-receiver.lastBatchTime < logIdleTimeout
+	return r.inbound.isFlowing && !receiver.link.isClosed && receiver.link.session.HasReceivedWithin(logIdleTimeout)
 }
 
 func (r tailReceiver) CopyRecordPrefix(epoch store.Epoch, sequence store.Sequence) []byte {

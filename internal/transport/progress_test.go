@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/epochvol/epochvol/internal/socketio"
 )
@@ -21,5 +22,24 @@ func TestPartialBytesCountEachChunkOnceUntilItsDelivery(t *testing.T) {
 		if actual := s.GetPartialBytes(); actual != step.expectedChunkCount*crossRegionChunkBytes {
 			t.Fatalf("%+v: partialBytes=%d", step, actual)
 		}
+	}
+}
+
+func TestIncompleteChunkCountsAsReceived(t *testing.T) {
+	s := &Session{receiver: receiver{handler: newEndpoint()}}
+	s.receiver.initializeReceiver(hello{isCrossRegion: true})
+	if s.HasReceivedWithin(time.Hour) {
+		t.Fatal("HasReceivedWithin is true before the first byte")
+	}
+	chunk := encodeChunk(chunkHeader{messageBytes: crossRegionChunkBytes}, make([]byte, crossRegionChunkBytes))
+	err := s.receiver.readChunks(bytes.NewReader(chunk[:len(chunk)/2]), &socketio.Handler{}, func(chunkHeader) {})
+	if !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Fatalf("readChunks returned %v, expected ErrUnexpectedEOF", err)
+	}
+	if !s.HasReceivedWithin(time.Hour) {
+		t.Error("HasReceivedWithin(1h) is false after half of a chunk")
+	}
+	if time.Sleep(2 * time.Millisecond); s.HasReceivedWithin(time.Millisecond) {
+		t.Error("HasReceivedWithin(1ms) is true 2 ms after the last byte")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/socketio"
@@ -36,6 +37,8 @@ type incomingMessage struct {
 type receiver struct {
 	handler    Handler
 	parameters hello
+	// lastReadTime is when any stripe between regions last returned a byte, relative to clockOrigin.
+	lastReadTime atomic.Int64
 
 	mutex             sync.Mutex
 	progress          sync.Cond

@@ -39,6 +39,9 @@ type networkState struct {
 	slowHostIdleTime time.Duration
 	// compressedPercent is what compression removes from each message between regions.
 	compressedPercent int
+	// isLogReordered models stripes that share a slow link. A log session between regions receives bytes
+	// continuously, but its first message is complete only with the last one in flight.
+	isLogReordered bool
 }
 
 const (
@@ -110,6 +113,8 @@ type endpoint struct {
 	inFlight     []packet
 	deliverNext  func()
 	isDelivering bool
+	// lastReceiveTime is when this end has last received a message.
+	lastReceiveTime time.Duration
 }
 
 type packet struct {
@@ -149,6 +154,16 @@ func (e *endpoint) AddStripe() { e.hasAddedStripe, e.remote.hasAddedStripe = tru
 func (*endpoint) IsCongested(time.Duration) bool { return false }
 
 func (*endpoint) SetPathCongested(bool) {}
+
+func (e *endpoint) HasReceivedWithin(interval time.Duration) bool {
+	return e.node.simulation.now-e.lastReceiveTime < interval || e.remote.isReordering()
+}
+
+// isReordering reports whether networkState.isLogReordered delays what e has sent.
+func (e *endpoint) isReordering() bool {
+	return e.node.simulation.network.isLogReordered && len(e.inFlight) > 0 &&
+		e.lane == replication.LaneLog && e.isOpener && e.node.region != e.remote.node.region
+}
 
 // A simulated message leaves at once, and arrives whole.
 func (*endpoint) GetPartialBytes() int { return 0 }
@@ -209,12 +224,16 @@ func (e *endpoint) deliverPackets() {
 	s, remote := e.node.simulation, e.remote
 	for len(e.inFlight) > 0 {
 		next := e.inFlight[0]
+		if e.isReordering() {
+			next.arrivalTime = e.inFlight[len(e.inFlight)-1].arrivalTime
+		}
 		switch {
 		case next.arrivalTime > s.now:
 			s.scheduleEvent(next.arrivalTime-s.now, e.deliverNext)
 			return
 		case !s.isBlocked(e.node.host, remote.node.host) && !remote.node.isPoweredOff && (s.network.isSessionBlocked == nil || !s.network.isSessionBlocked(e)):
 			e.inFlight = slices.Delete(e.inFlight, 0, 1)
+			remote.lastReceiveTime = s.now
 			remote.receivePacket(next.data, next.savedBytes)
 		case e.isClosed && s.hasChance(30):
 			e.inFlight = nil

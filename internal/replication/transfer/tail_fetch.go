@@ -41,7 +41,7 @@ var (
 type TailReceiver interface {
 	// GetValidEnd returns the last record of tail that the replica may hold now, or 0.
 	GetValidEnd(tail *wire.GroupTail) store.Sequence
-	// IsLogArriving reports whether the session of the owner's stream is delivering batches.
+	// IsLogArriving reports whether the session of the owner's stream is still receiving bytes.
 	IsLogArriving() bool
 	// CopyRecordPrefix returns the whole blocks that a stream of epoch has delivered of a small record.
 	CopyRecordPrefix(epoch store.Epoch, sequence store.Sequence) []byte
