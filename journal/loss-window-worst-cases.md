@@ -13,7 +13,7 @@ It now exempts only a fault of the nodes and the path that the write needs, and 
 | A partly sent record began again in the fetch, and again with the new owner | Up to twice the budget | The fetch continues the prefix, and outlasts the seal and the epoch |
 | A new owner began at its horizon | Up to the whole budget | Its stream waits for the follower's end. A follower that is still fetching delays that confirmation |
 | A seal discarded a live owner's log in flight, which still took the link | Up to the whole budget | The owner drains the group first |
-| A paused owner's kernel sent the same bytes as the mirror | Up to the whole budget | The fetch waits while batches arrive, and the seal closes that session |
+| A paused owner's kernel sent the same bytes as the mirror | Up to the whole budget | The fetch waits [while bytes arrive](bugs/fetch-duplicates-silent-owners-log.md). The seal waits for up to 1.25 s, and then closes that session |
 | The mirror cannot tell answered records from the others, which are up to 490 ms of the old rate | Up to 7.8 s | The owner reports where its held replies begin, and those records wait for the worst drain time |
 
 ## Options that failed or were rejected
@@ -94,6 +94,10 @@ Neither is charged to `guaranteed_bandwidth`, and neither broke the window in th
 The tests are `TestLossWindowHoldsAtTheGuaranteeBesideARelay` and `...BesideLearners`.
 
 ## What remains
+[Known issues](../docs/known-issues.md#lost-data) lists these.
+
 - A reply can precede its report to the mirror by under a millisecond. After a crash in between, that write waits with the held ones for up to 4 s. It arrives in time on a healthy link, but at 1/16 it shares the link with the held records of other groups.
 - The standby and the witness both fetch a tail. If they are in one region, as during another region's outage, they share the link, and the tail can take twice as long.
 - A mirror's offer stops before a large record that only the other remote follower holds. If that follower fails together with the owner, the later writes wait for the takeover.
+- A crash discards the batches that have arrived behind an incomplete one on another stripe. The sums above allow 0.1 s for that, but a local cluster delivered no batch for 2 s after a fall.
+- With TLS, a stripe's bytes count only once a record of up to 16 KiB is complete. Below 64 KB/s for each stripe, a silent owner's log can still look idle.
