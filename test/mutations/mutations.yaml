@@ -5018,3 +5018,17 @@
     - file: client/clone.go
       old: "age < time.Since(startTime)"
       new: "false"
+- name: fetch-ignores-incomplete-batches
+  rule: A follower fetches no tail while bytes of the owner's log arrive
+  test: TestFollowerFetchesNoTailWhileASilentOwnersStripesDeliverIt
+  edits:
+    - file: internal/replication/tail_acceptance.go
+      old: "receiver.link.session.HasReceivedWithin(logIdleTimeout)"
+      new: "r.engine.getTime()-receiver.lastBatchTime < logIdleTimeout"
+- name: seal-discards-arriving-log
+  rule: A seal waits while a silent owner's log is arriving
+  test: TestFollowerFetchesNoTailWhileASilentOwnersStripesDeliverIt
+  edits:
+    - file: internal/replication/seal.go
+      old: "return g != nil && g.isSilentOwnerLogArriving()"
+      new: "return g != nil && false"
