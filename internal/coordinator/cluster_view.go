@@ -35,10 +35,15 @@ func (v *clusterView) hasReferenceCopy(name string) bool {
 // needsMirrorSpace reports whether n should give up the group's retired mirror. In the owner's
 // region the node evicts that copy by itself. Elsewhere only the record can free it.
 func (v *clusterView) needsMirrorSpace(n *node) bool {
-	limitBytes := capacity.EvictionLimit.GetBytes(n.status.GetCapacityBytes())
 	if n.region.name == v.edit.record.Owner.Region || !n.isUp(v.now) {
-		return n.getSettledBytes() > limitBytes
+		return n.getSettledBytes() > capacity.EvictionLimit.GetBytes(n.status.GetCapacityBytes())
 	}
+	return n.isFullWithMirrorCopies()
+}
+
+// isFullWithMirrorCopies reports whether n, which must be up, lacks space while it keeps its mirrors' copies.
+func (n *node) isFullWithMirrorCopies() bool {
+	limitBytes := capacity.EvictionLimit.GetBytes(n.status.GetCapacityBytes())
 	return n.getSettledBytes()+n.status.MirrorCopyBytes > limitBytes || n.status.IsFull || n.status.IsFirstCopyPaused
 }
 

@@ -103,6 +103,13 @@ func (c *Coordinator) describeReportedGroup(
 		IsStandbyOverdue:     g.standbyFailTime != 0 && now-g.standbyFailTime >= policy.RebuildDelay,
 		MirrorAbsence:        g.getMirrorAbsence(now),
 	}
+	for index := range input.Replicas.Replicas {
+		if replica := &input.Replicas.Replicas[index]; replica.MaxEnd > 0 {
+			n := c.nodes[replica.Node]
+			replica.IsStandbySpaceNeeded = n != nil && n.isUp(now) &&
+				n.roleCounts[replicaset.Standby] > 0 && n.isFullWithMirrorCopies()
+		}
+	}
 	// A restarted owner takes the floor as confirmed. Without is_remote_prefix_whole, that answers no
 	// flush. An owner of format version 3 would, so it waits for a follower to confirm the fork.
 	if !c.hasFormatVersion(4) && g.floor < record.GetFork() {

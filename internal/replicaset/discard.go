@@ -47,11 +47,13 @@ func (s Set) isReplacedByOwner(replica *Replica) bool {
 
 // IsReplacedByStandby reports whether a reachable, permanent standby has every range of replica.
 func (s Set) IsReplacedByStandby(replica *Replica) bool {
-	// The standby may need the space of former mirrors to catch up, so it need not be complete for those.
+	// A former mirror may have the only good version of a block until the standby is compared. It does
+	// not wait for that if standbys need its space, since no catch-up might finish then.
 	containsFormerMirror := func(r Replica) bool {
 		return !r.Progress.IsEvictable && replica.MaxEnd > 0 && r.Progress.CompleteEnd >= replica.MaxEnd
 	}
-	isReplaced := slices.ContainsFunc(s.Replicas, coversRemoteRanges) || slices.ContainsFunc(s.Replicas, containsFormerMirror)
+	isReplaced := slices.ContainsFunc(s.Replicas, coversRemoteRanges) ||
+		replica.IsStandbySpaceNeeded && slices.ContainsFunc(s.Replicas, containsFormerMirror)
 	return isReplaced && !replica.isIrreplaceable()
 }
 

@@ -36,7 +36,7 @@ func DecodeRecord(record *wire.GroupRecord, status *wire.GroupStatus, getStoreSt
 			Integrity:      decodeIntegrity(record, follower.Member.Node),
 			Number:         follower.Number,
 			RetainedEnd:    follower.RetainedEnd,
-			MaxEnd:         follower.MaxEnd,
+			MaxEnd:         record.GetMirrorMaxEnd(follower),
 			IsLost:         storeState != StoreListed,
 			IsLossUnproven: storeState == StoreUnknown,
 			Progress:       Progress{IsReported: status != nil},

@@ -112,6 +112,8 @@ type Replica struct {
 	RetainedEnd uint64
 	// MaxEnd is a sequence that a former mirror's copy does not exceed, or 0 if none is known.
 	MaxEnd uint64
+	// IsStandbySpaceNeeded means that the replica's node holds a standby, and is short of space.
+	IsStandbySpaceNeeded bool
 	// IsLost means that the quorum lists another store for the node, or none.
 	IsLost bool
 	// IsLossUnproven means that the node has not confirmed that, so the store may still exist.

@@ -42,8 +42,13 @@ func TestCanRemove(t *testing.T) {
 		{"lost standby", func(_, s *Replica) { s.IsLost = true }, false},
 		{"local mirror without a standby", func(r, s *Replica) { r.Role, r.Region, s.IsLost = Mirror, "east", true }, true},
 		{"remote mirror without a standby", func(r, s *Replica) { r.Role, s.IsLost = Mirror, true }, false},
-		{"mirror within the standby's prefix", func(r, s *Replica) { r.MaxEnd, s.Progress = 5, Progress{CompleteEnd: 5} }, true},
-		{"mirror beyond the standby's prefix", func(r, s *Replica) { r.MaxEnd, s.Progress = 5, Progress{CompleteEnd: 4} }, false},
+		{"mirror within the standby's prefix", func(r, s *Replica) { r.MaxEnd, s.Progress = 5, Progress{CompleteEnd: 5} }, false},
+		{"mirror within the standby's prefix on a full node", func(r, s *Replica) {
+			r.MaxEnd, r.IsStandbySpaceNeeded, s.Progress = 5, true, Progress{CompleteEnd: 5}
+		}, true},
+		{"mirror beyond the standby's prefix on a full node", func(r, s *Replica) {
+			r.MaxEnd, r.IsStandbySpaceNeeded, s.Progress = 5, true, Progress{CompleteEnd: 4}
+		}, false},
 		{"covered remote mirror", func(r, _ *Replica) { r.Role = Mirror }, true},
 		{"unknown store without a standby", func(r, s *Replica) { r.IsLost, r.IsLossUnproven, s.IsLost = true, true, true }, false},
 		{"covered unknown store", func(r, _ *Replica) { r.IsLost, r.IsLossUnproven = true, true }, true},

@@ -103,6 +103,22 @@ func (r *GroupRecord) FindReport(newEpoch uint64) *FailoverReport {
 	return findItem(r.GetReports(), func(report *FailoverReport) bool { return report.NewEpoch == newEpoch })
 }
 
+// GetMirrorMaxEnd returns a sequence that the copy of a mirror outside the owner's region does not
+// exceed, or 0 if none is known. 77829a80 stores no max_end. The reports then give the fork with which
+// the group left the mirror's region, unless that epoch or a later one has no report.
+func (r *GroupRecord) GetMirrorMaxEnd(follower *Follower) uint64 {
+	region := follower.Member.Region
+	if follower.MaxEnd > 0 || follower.Role != Role_ROLE_MIRROR || region == r.Owner.Region {
+		return follower.MaxEnd
+	}
+	for report := r.FindReport(r.Epoch); report.GetOldOwner().GetRegion() != ""; report = r.FindReport(report.NewEpoch - 1) {
+		if report.OldOwner.Region == region {
+			return report.Fork
+		}
+	}
+	return 0
+}
+
 // GetFork returns the last sequence that the record's epoch inherited.
 func (r *GroupRecord) GetFork() uint64 { return r.History[len(r.History)-1].Fork }
 

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -86,6 +87,7 @@ func TestFullNodeGivesUpAFormerMirrorThatTheStandbyReplaces(t *testing.T) {
 func TestFullNodeGivesUpAFormerMirrorBeforeTheStandbyHasCaughtUp(t *testing.T) {
 	runScenario(t, 2, 3*time.Second, func(c *scenario) {
 		mirror := c.waitUntilMirrorComplete()
+		c.addStandbyToNode(mirror)
 		c.cutRegionPower(east, 20*time.Second)
 		c.waitUntilEpoch(2)
 		c.task.SleepFor(2 * time.Second)
@@ -103,6 +105,56 @@ func TestFullNodeGivesUpAFormerMirrorBeforeTheStandbyHasCaughtUp(t *testing.T) {
 			c.reportFailure("the standby %s has caught up, and the scenario needs an incomplete one", c.owner.name)
 		}
 	})
+}
+
+// addStandbyToNode creates groups until one has its standby on n.
+func (c *scenario) addStandbyToNode(n *node) {
+	for index := range 4 {
+		name := fmt.Sprint("other-", index)
+		g := c.createGroup(&epochvolv1.CreateVolumesRequest{
+			Group: name, Names: []string{name + "-0"},
+			Region: regionNames[(n.region+1)%len(regionNames)], StandbyRegion: regionNames[n.region],
+		})
+		if g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).Member.Node == n.name {
+			return
+		}
+	}
+	c.reportFailure("node %s got no standby", n.name)
+}
+
+// Away from home no target retains the former mirror, which may have the only good version of a block.
+func TestFormerMirrorStaysUntilTheStandbyIsCompared(t *testing.T) {
+	for name, isFull := range map[string]bool{"node with a standby and free space": false, "full node without a standby": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 2, 3*time.Second, func(c *scenario) {
+				c.requireSuccess(c.moveVolumes(c.task, &epochvolv1.MoveVolumesRequest{Names: []string{"first"}, TargetRegion: regionNames[north]}))
+				c.waitUntilEpoch(2)
+				c.waitUntilRepaired()
+				mirror := c.waitUntilMirrorComplete()
+				c.task.SleepFor(2 * time.Second)
+				if !isFull {
+					c.addStandbyToNode(mirror)
+				}
+				c.cutRegionPower(north, 20*time.Second)
+				c.waitUntilEpoch(3)
+				c.task.SleepFor(2 * time.Second)
+				c.connectToOwner()
+				c.writeBlocks(2, 3)
+				c.blockBackfills()
+				c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_RESYNCING)
+				c.task.SleepFor(5 * time.Second)
+				if isFull {
+					c.fillNodeExactly(mirror, capacity.EvictionLimit+2)
+				}
+				c.task.SleepFor(10 * time.Second)
+				c.requireCopy(mirror)
+				c.blockSessions(nil)
+				c.waitUntilTrue("the mirror is removed", func() bool {
+					return c.group.record.FindFollower(mirror.name).GetState() != wire.FollowerState_FOLLOWER_STATE_RETIRED
+				})
+			})
+		})
+	}
 }
 
 // rebuildAfterColdStart loses the quorum and restarts every node that runs, so that no process
