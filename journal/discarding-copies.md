@@ -40,7 +40,7 @@ Every change of the followers is an action, and `Set.ApplyActions` passes each t
 | Replica | Proof |
 |---|---|
 | A mirror in the owner's region | The owner has reported on this version of the record |
-| A former mirror in another region | The owner hears a permanent standby whose range from 0 reaches `max_end`, the fork with which the group left that region. Or the next row. |
+| A former mirror in another region, on a node that holds a standby and is short of space | The owner hears a permanent standby whose range from 0 reaches `max_end`, the fork with which the group left that region. Or the next row. |
 | Any other | The counted standby is complete, responsive, compared and not optional, by that report, and the same transaction does not change it |
 | The reference, or a source for a repair | None suffices |
 | A lost store | Its node has registered another store with this quorum, or was removed. Otherwise it needs the proof of an existing one. |
@@ -51,6 +51,8 @@ Every change of the followers is an action, and `Set.ApplyActions` passes each t
 
 **Space.** A node evicts no copy outside the owner's region, so the controller must free a former mirror there. It does so once the standby replaces the copy, and the node exceeds the eviction limit with its mirrors' copies or has paused a copy for space. It then frees all such copies of that node, where the node used to evict only as many as it needed.
 
+**A record without `max_end`.** 77829a80 does not store it, so after an upgrade during an outage the former mirrors blocked the standbys again. `GetMirrorMaxEnd` follows the reports back from the present epoch to the one that left the mirror's region. An epoch without a report ends the search: the group may have returned to that region, and the mirror may have later writes. That case is a known issue.
+
 **What remains.** A report is valid for 3 s, so a store that has failed within that time still counts. A node that is down applies the record when it returns, and the proof is that of the commit.
 
 ## Options
@@ -59,7 +61,7 @@ Every change of the followers is an action, and `Set.ApplyActions` passes each t
 |---|---|
 | Retain a former mirror in the target, as for the home region | Rejected. That is how the bug was hidden for home regions: the target is policy, and a drain or a full node overrides it. |
 | Panic on an action without proof | Rejected. The controller would crash on each plan of that group. |
-| Accept an incomplete standby whose prefix contains the former mirror's | Built, with `max_end` and `standby_complete_end`. It was first rejected, on the guess that each finished catch-up frees one mirror's copy anyway. An independent test showed two nodes on which none could finish: each had one volume's standby and the other's former mirror, and the region stayed `resyncing`. |
+| Accept an incomplete standby whose prefix contains the former mirror's | Built, with `max_end` and `standby_complete_end`. It was first rejected, on the guess that each finished catch-up frees one mirror's copy anyway. An independent test showed two nodes on which none could finish: each had one volume's standby and the other's former mirror, and the region stayed `resyncing`. It first applied on every node, and [lost a block](bugs/former-mirror-freed-before-comparison.md). |
 | Require a remote copy before a local mirror goes | Rejected. A drain would wait for a failed region, and the documented size relies on mirrors that give way. |
 | Take an unknown store for present | Rejected. Flushes could then rely on a store that may be gone. It counts as lost for protection, and as present for discards. |
 

@@ -26,4 +26,4 @@ It then waited for the store to become idle.
 
 **Tests.** `TestCatchUpInPlaceFreesOverwrittenBlocks`. `TestCatchUpInPlaceWithinTheErrorOfTheLiveBytes` shows the second open case, and is expected to fail.
 
-**Later.** [An admitted catch-up](full-standby-never-catches-up.md) no longer depends on the live bytes, which ended the remaining case and its expected failure.
+**Later.** [An admitted catch-up](full-standby-never-catches-up.md) no longer depends on the live bytes, which ended the remaining case and its expected failure. `TestCatchUpAtItsLimitNeedsNoIdleStore` shows that at 94% and 97%, and fails on the earlier code. A trace of its four seeds found no idle store during a catch-up, and each took within 0.4 s of the time on a node at 10%.

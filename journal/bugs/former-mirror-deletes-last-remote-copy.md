@@ -10,4 +10,4 @@
 
 **Tests.** `TestFormerMirrorKeepsTheLastRemoteCopy`, `TestCanRemove`, and the simulation's check of every discard. The first fix let such a copy block a full node, which the two tests `TestFullNodeGivesUpAFormerMirror...` cover.
 
-**Cost.** A former mirror keeps its space, and a drain of its node waits, until a reachable standby has all its writes. During a region's outage that includes `rebuild_delay`. With one local copy, a failover or a switchover needs one more commit for each group, which removes the mirror.
+**Cost.** A former mirror keeps its space, and a drain of its node waits, until the standby is complete and compared, or [standbys need the space](former-mirror-freed-before-comparison.md). During a region's outage that includes `rebuild_delay`. With one local copy, a failover or a switchover needs one more commit for each group, which removes the mirror.

@@ -82,6 +82,13 @@
     - file: internal/replicaset/discard.go
       old: " && r.Integrity != Unverified"
       new: ""
+- name: former-mirror-freed-before-comparison
+  rule: A former mirror stays until the standby is compared, unless standbys need its space
+  test: TestFormerMirrorStaysUntilTheStandbyIsCompared
+  edits:
+    - file: internal/replicaset/discard.go
+      old: "replica.IsStandbySpaceNeeded && "
+      new: ""
 - name: former-mirror-dropped
   rule: The owner replaces no copy in another region
   test: TestFormerMirrorKeepsTheLastRemoteCopy
