@@ -107,8 +107,8 @@ func (r *GroupRecord) FindReport(newEpoch uint64) *FailoverReport {
 // exceed, or 0 if none is known. 77829a80 stores no max_end. The reports then give the fork with which
 // the group left the mirror's region, unless that epoch or a later one has no report.
 func (r *GroupRecord) GetMirrorMaxEnd(follower *Follower) uint64 {
-	region := follower.Member.Region
-	if follower.MaxEnd > 0 || follower.Role != Role_ROLE_MIRROR || region == r.Owner.Region {
+	region := follower.Member.GetRegion()
+	if follower.MaxEnd > 0 || follower.Role != Role_ROLE_MIRROR || region == r.Owner.GetRegion() {
 		return follower.MaxEnd
 	}
 	for report := r.FindReport(r.Epoch); report.GetOldOwner().GetRegion() != ""; report = r.FindReport(report.NewEpoch - 1) {
