@@ -41,6 +41,20 @@ Checking for a mapping before the removal fixes the reported race, but not two r
 An unforced removal must close the mapping before the host decides, because only the device's last close shows that nothing else has it open. The kernel publishes no open count.
 So the command saves the table with `dmsetup`, and restores it after a refusal. The master key is in the command's memory meanwhile. If the command is killed in between, the attachment stays without its mapping.
 
+## The order of a shutdown
+
+A host's devices need its own node and controller until `epochvol-attach` has stopped.
+
+| Option | Outcome |
+|---|---|
+| `Before=epochvol-attach.service` in their units | A cycle if a data directory has `_netdev`: that mount follows `remote-fs-pre.target`, which follows the attachments. systemd then omits some job of each boot |
+| The same, without `Before=remote-fs-pre.target` | A service that stops for over 100 s would lose its `_netdev` mount |
+| An `ExecStop` that waits for the attachments | Its timeout would have to cover every guest's shutdown, and would also apply to a hung node |
+| A drop-in from `epochvol setup` | It misses units that were enabled without it, and goes stale when `fstab` changes |
+| Each start creates a transient unit between the two, unless the process follows a remote mount | Chosen |
+
+These options were only reasoned about, except the last.
+
 ## Links
 
 | Option | Who loses |

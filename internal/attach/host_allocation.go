@@ -9,12 +9,14 @@ type hasDataRequest struct {
 	Name   string `json:"name"`
 	Offset int64  `json:"offset"`
 	Length int64  `json:"length"`
+	// IsUnbounded replaces Length with the rest of the volume.
+	IsUnbounded bool `json:"is_unbounded,omitempty"`
 }
 
 // HasData reports whether a range of a volume that the host of directory serves has an allocated
-// block. The kernel's device cannot tell that.
+// block. The kernel's device cannot tell that. A negative length means the rest of the volume.
 func HasData(ctx context.Context, directory, name string, offset, length int64) (bool, error) {
-	return callHost[bool](ctx, directory, hasDataPath, hasDataRequest{name, offset, length})
+	return callHost[bool](ctx, directory, hasDataPath, hasDataRequest{name, offset, max(0, length), length < 0})
 }
 
 func (h *Host) hasData(_ context.Context, request hasDataRequest) (bool, error) {
@@ -26,6 +28,9 @@ func (h *Host) hasData(_ context.Context, request hasDataRequest) (bool, error) 
 	h.mutex.Unlock()
 	if proxy == nil || proxy.Device == nil {
 		return false, fmt.Errorf("%s is not a volume that this host serves", request.Name)
+	}
+	if request.IsUnbounded {
+		request.Length = proxy.Device.GetSize() - request.Offset
 	}
 	return proxy.Device.HasData(request.Offset, request.Length)
 }

@@ -49,7 +49,8 @@ type Formatter struct {
 	DevicePath string
 	SizeBytes  int64
 	VolumeID   string
-	// HasData reports whether a range of the device has an allocated block.
+	// HasData reports whether a range of the device has an allocated block. A negative length means the
+	// rest of the volume, whose incomplete last block the device may omit.
 	HasData func(offset, length int64) (bool, error)
 	// isPlaintext means that the device is a mapping, whose unallocated blocks do not read as zeros.
 	isPlaintext bool

@@ -27,6 +27,9 @@ const (
 // encryptIfBlank writes a LUKS header only to a device without data.
 func (f Formatter) encryptIfBlank(key []byte) error {
 	err := f.runWithDevice(func(d openedDevice) error {
+		if hasOmittedData, err := d.HasData(d.SizeBytes, -1); err != nil || hasOmittedData {
+			return err
+		}
 		if err := d.eraseLUKSHeader(); err != nil {
 			return err
 		}

@@ -46,6 +46,7 @@ func newAttachmentShutdownCommands() []*cobra.Command {
 	return []*cobra.Command{
 		createCommand("unmount-at-shutdown", "Unmount the filesystems of all devices, if the machine shuts down", unmountDevices),
 		createCommand("disconnect-at-shutdown", "Fail the I/O of all devices, if the machine shuts down", disconnectDevices),
+		newStopOrderCommand(),
 	}
 }
 

@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -68,20 +69,48 @@ func TestRemovalClosesExactlyItsOwnMapping(t *testing.T) {
 // systemd unmounts these filesystems after epochvol-attach has stopped, since they lack the option _netdev.
 func TestRebootWritesDirtyPagesOfPlainMounts(t *testing.T) {
 	c := startCluster(t, "--nodes-per-region", "1")
-	c.createVolume("db", "64MiB", "east")
-	c.createVolume("busy", "64MiB", "east")
+	for _, name := range []string{"db", "busy", "encrypted"} {
+		c.createVolume(name, "64MiB", "east")
+	}
 	h := c.startGuestHost(guest.Linux61)
-	h.RunScript(`systemctl enable epochvol-attach
-		for name in db busy; do
-			device=$(epochvol attachment add $name --device); mkfs.ext4 -q $device
+	h.RunScript(`systemctl enable epochvol-attach; head -c 32 /dev/urandom >/etc/epochvol/key
+		for arguments in db busy "encrypted --key-file /etc/epochvol/key"; do
+			name=${arguments%% *}; device=$(epochvol attachment add $arguments --device); mkfs.ext4 -q $device
 			mkdir -p /srv/$name; mount $device /srv/$name; echo unsynced >/srv/$name/file
 		done
 		printf '[Service]\nRemainAfterExit=yes\nExecStop=/bin/sh -c "sleep 3; echo stopped >>/srv/db/file"' >/run/systemd/system/db.service
 		printf '[Unit]\nDefaultDependencies=no\n[Service]\nWorkingDirectory=/srv/busy\nExecStart=/bin/sleep 1000' >/run/systemd/system/busy.service
 		systemctl start db busy`)
 	h.RebootSystem()
-	h.waitForSuccess("[ -e /dev/disk/by-id/epochvol-db ] && [ -e /dev/disk/by-id/epochvol-busy ]")
+	h.waitForSuccess("ls /dev/disk/by-id/epochvol-db /dev/disk/by-id/epochvol-busy /dev/disk/by-id/epochvol-encrypted")
 	h.expectOutput(`dumpe2fs -h /dev/disk/by-id/epochvol-db 2>/dev/null | grep -c needs_recovery || true
 		for name in db busy; do mount /dev/disk/by-id/epochvol-$name /srv/$name; cat /srv/$name/file; done`,
 		"0\nunsynced\nstopped\nunsynced")
+	h.expectOutput(`cryptsetup open --key-file /etc/epochvol/key /dev/disk/by-id/epochvol-encrypted plaintext
+		dumpe2fs -h /dev/mapper/plaintext 2>/dev/null | grep -c needs_recovery || true
+		mount /dev/mapper/plaintext /srv/encrypted; cat /srv/encrypted/file`, "0\nunsynced")
+}
+
+// The units are the package's, with another ExecStart. The node "remote" has its data on a mount with _netdev.
+func TestRebootStopsAttachmentsBeforeNodeAndController(t *testing.T) {
+	const unitNames = "epochvol-node@local epochvol-controller@quorum epochvol-node@remote"
+	files := map[string]guest.File{}
+	for _, name := range []string{"epochvol-node@.service", "epochvol-controller@.service"} {
+		content, err := os.ReadFile("../../packaging/systemd/" + name)
+		requireSuccess(t, err)
+		files["/usr/lib/systemd/system/"+name] = guest.File{Content: content, Mode: 0o644}
+		files["/etc/systemd/system/"+name+".d/test.conf"] = guest.File{Mode: 0o644, Content: []byte(
+			"[Service]\nExecStart=\nExecStart=/bin/sleep infinity\nExecStop=+/bin/sh -c 'echo %i >>/var/lib/epochvol/stops'\n")}
+	}
+	files["/etc/systemd/system/epochvol-attach.service.d/test.conf"] = guest.File{Mode: 0o644, Content: []byte(
+		"[Service]\nReadWritePaths=-/var/lib/epochvol\nExecStopPost=+/bin/sh -c 'sleep 3; echo attach >>/var/lib/epochvol/stops'\n")}
+	h := startCluster(t, "--nodes-per-region", "1").startGuestHostWithFiles(guest.Linux61, files)
+	h.RunScript(`echo 'disk /var/lib/epochvol/remote tmpfs _netdev' >/etc/fstab
+		systemctl enable epochvol-attach ` + unitNames + `; systemctl start ` + unitNames + `
+		while systemctl list-jobs | grep -q stop-order; do sleep 0.2; done`)
+	h.RebootSystem()
+	h.expectOutput("head -n 2 /var/lib/epochvol/stops; tail -n +3 /var/lib/epochvol/stops | sort", "remote\nattach\nlocal\nquorum")
+	h.RunScript("systemctl is-system-running --wait || true")
+	h.expectOutput("systemctl is-active epochvol-attach "+unitNames+" | uniq", "active")
+	h.expectOutput("journalctl --boot | grep 'ordering cycle' || true", "")
 }

@@ -2,7 +2,10 @@ package e2e_test
 
 import (
 	"bytes"
+	"encoding/base64"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -56,6 +59,7 @@ func TestEncryptedDeviceStoresNoPlaintext(t *testing.T) {
 	c.createVolume("db", "64MiB", "east", "--standby", "west")
 	c.createVolume("plain", "32MiB", "east")
 	c.createVolume("interrupted", "32MiB", "east")
+	c.createVolume("unaligned", fmt.Sprint(32<<20+512), "east")
 	h := c.startGuestHost(guest.Linux61)
 	h.RunScript(fmt.Sprintf("printf %s >/run/key; printf x%[1]s >/run/other; yes %s | head -c 1M >/run/rows", key, secretText))
 
@@ -66,13 +70,26 @@ func TestEncryptedDeviceStoresNoPlaintext(t *testing.T) {
 	h.RunScript(fmt.Sprintf(`device=%s; dd if=/dev/zero of=$device bs=1M count=1
 		echo %s | dd of=$device bs=1M seek=9 conv=fsync; epochvol attachment remove plain`, h.addDevice("plain"), controlText))
 	h.expectError("epochvol attachment add plain --device --key-file /run/key", "only a blank volume is encrypted")
+	h.RunScript(fmt.Sprintf("echo row | dd of=%s bs=1M seek=32 conv=fsync; udevadm settle; epochvol attachment remove unaligned",
+		h.addDevice("unaligned")))
+	h.expectError("epochvol attachment add unaligned --device --key-file /run/key", "only a blank volume is encrypted")
 	h.expectOutput("epochvol attachment list --json", "[]")
 
+	t.Log("A blank volume of an unaligned size is encrypted.")
+	c.createVolume("blank", fmt.Sprint(32<<20+512), "east")
+	h.addDevice("blank --key-file /run/key")
+	h.RunScript("epochvol attachment remove blank")
+
 	t.Log("An interrupted format is repeated, and leaves a blank plaintext.")
-	h.RunScript(fmt.Sprintf(`printf '%s' | dd of=%s conv=fsync; udevadm settle; epochvol attachment remove interrupted`,
-		blockformat.MarkerPrefix, h.addDevice("interrupted")))
+	// The marker has the checksums of the header's 520 blocks. The key slots start at 32 KiB, and half of them are written.
+	checksum := binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(bytes.Repeat([]byte("partial\n"), blockBytes/8)))
+	marker := append([]byte(blockformat.MarkerPrefix), bytes.Repeat(checksum, 520)...)
+	h.RunScript(fmt.Sprintf(`device=%s; echo %s | base64 -d | dd of=$device
+		yes partial | head -c 1M | dd of=$device bs=32K seek=1 conv=fsync; udevadm settle; epochvol attachment remove interrupted`,
+		h.addDevice("interrupted"), base64.StdEncoding.EncodeToString(marker)))
 	h.RunScript(`device=$(epochvol attachment add interrupted --device --key-file /run/key)
 		cmp -n 1048576 $device /dev/zero; tail -c 1048576 $device | cmp -n 1048576 - /dev/zero
+		udevadm settle; if grep -q partial /dev/disk/by-id/epochvol-interrupted; then echo "old key slots remain"; exit 1; fi
 		udevadm settle; epochvol attachment remove interrupted`)
 
 	t.Log("A usable header stays, even beside the marker that an earlier release left in the last MiB.")
