@@ -24,3 +24,8 @@ That is 4,000 volumes on six nodes with their stores on tmpfs, 52% full, for 10 
 No cost shows. The saturated rate follows the steal, so the two higher runs are no gain either.
 
 These stores are below 84%, where the earlier freeing starts, so its index writes are not measured. [A lossy link and a move](loss-window-worst-cases.md) do show a cost.
+
+## Failback
+
+In the placement model (`TestFleetStaysEvenThroughFailoverAndFailback`), the failback of 1,332 volumes takes 48.5 s of virtual time, against 39 s at 77829a80. The longest pause is 340 ms, against 350 ms.
+The drain before each move is the likely cause. It was not isolated.
