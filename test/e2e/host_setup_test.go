@@ -11,6 +11,10 @@ func startStorageGuest(t *testing.T) *guestHost {
 	staticBinaryPath, err := buildStaticBinary()
 	requireSuccess(t, err)
 	files := map[string]guest.File{}
+	// Nine idle processes can saturate the emulated CPU. systemd and the test's commands must not wait behind them.
+	for _, unitName := range []string{"epochvol-node@.service", "epochvol-controller@.service"} {
+		files["/usr/lib/systemd/system/"+unitName+".d/priority.conf"] = guest.File{Content: []byte("[Service]\nNice=19\n"), Mode: 0o644}
+	}
 	for guestPath, path := range map[string]string{
 		"/usr/bin/epochvol": staticBinaryPath,
 		"/usr/lib/systemd/system/epochvol-node@.service":       "../../packaging/systemd/epochvol-node@.service",
