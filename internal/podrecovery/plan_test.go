@@ -216,6 +216,7 @@ func TestPlanActions(t *testing.T) {
 		"failover east-silent bare":       "warn",
 		"failover east-silent no-listing": "",
 		"failover neighbor reattached":    "delete, warn after 30s, record-host device",
+		"failover neighbor":               "delete, force-delete fencing east after 30s",
 		"failover other-claim":            "",
 		"failover succeeded":              "",
 		"detached":                        "delete after 10s, force-delete fencing east after 40s",
@@ -303,6 +304,11 @@ func TestPlanActions(t *testing.T) {
 		var descriptions []string
 		for _, planned := range planActions(f.state) {
 			descriptions = append(descriptions, describeAction(planned))
+			for _, plannedFence := range planned.fences {
+				if strings.Contains(names, "foreign-host") && len(plannedFence.attachmentIDs) > 0 {
+					t.Errorf("with %q the fence has attachmentIDs=%v, expected none", names, plannedFence.attachmentIDs)
+				}
+			}
 		}
 		if actual := strings.Join(descriptions, ", "); actual != expected {
 			t.Errorf("with %q the actions are %q, expected %q", names, actual, expected)

@@ -17,6 +17,6 @@ At its admission the first had freed that data, so its only effect was one more 
 
 `checkSpaceRefusal` needs a node of the group at 90%, and a hole or one of the manual's three reasons. It is still wider than the manual in three ways:
 
-- Any snapshot or pin of the group permits the refusal, whichever blocks it holds. So does a block that a clone has inherited, even after its fill.
+- Any snapshot or pin of the group permits the refusal, whichever blocks it holds. So does a block that a clone has inherited, even after its fill, and any block of a group that is a clone's base.
 - A node counts as full, and a follower as unreachable, for 5 s afterwards.
 - A zeroing that covers one block in part and also a hole may be refused. It replaces as much data as it stores, but adds an index version. Six of 450 random runs on full nodes had such a refusal.
