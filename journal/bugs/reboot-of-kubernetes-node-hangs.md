@@ -15,3 +15,6 @@ With `KillMode=process` as a drop-in, that reboot took 307 s. The unit now has i
 **Cost.** A copy of `epochvol` in `/var/lib/epochvol-csi`. A node without systemd, or one that cannot run that copy, still needs a drain.
 
 **Test.** `TestCSIGrowsBesideReaderAndUnmountsAtReboot`, in a guest with systemd and without a kubelet. The guests with kubelets have no systemd, and show only that the hook does no harm there.
+
+That test failed once in a full run. The unit disconnects the devices while the server still runs, and a server that notices this releases the volume and saves the attachment as `failed`.
+The test had mounted the device by its link, which presumed a resumed attachment. It now publishes the volume again, as a kubelet does, and reads the same file. It passed three runs, and two in which a delay forced the release.

@@ -23,6 +23,11 @@ func TestCSIGrowsBesideReaderAndUnmountsAtReboot(t *testing.T) {
 			epochvol-csi start-shutdown-unit; touch /run/started; wait' >/dev/console 2>&1 &`, name, directory))
 		h.waitForSuccess("[ -e /run/started ] && epochvol attachment list --dir " + directory)
 	}
+	startPlugin := func() {
+		h.RunScript("epochvol-csi node --node-name a --dir " + directory +
+			" --socket /run/node.sock --registration-socket /run/registry.sock 2>/dev/console &")
+		h.waitForSuccess("[ -S /run/node.sock ]")
+	}
 	publishVolume := func(path string, isReadOnly bool) {
 		h.RunScript(fmt.Sprintf(`publish /run/node.sock '{"volume_id": %q, "target_path": %q, "readonly": %t,
 			"volume_capability": {"mount": {}, "access_mode": {"mode": "SINGLE_NODE_MULTI_WRITER"}}}'`,
@@ -30,9 +35,7 @@ func TestCSIGrowsBesideReaderAndUnmountsAtReboot(t *testing.T) {
 	}
 	h.RunScript("systemctl stop epochvol-attach; mkdir -p /srv /var/lib/epochvol-csi")
 	startContainer("first")
-	h.RunScript("epochvol-csi node --node-name a --dir " + directory +
-		" --socket /run/node.sock --registration-socket /run/registry.sock 2>/dev/console &")
-	h.waitForSuccess("[ -S /run/node.sock ]")
+	startPlugin()
 
 	t.Log("The first writable mount grows the filesystem, although a read-only one precedes it.")
 	publishVolume("/srv/reader", true)
@@ -48,6 +51,9 @@ func TestCSIGrowsBesideReaderAndUnmountsAtReboot(t *testing.T) {
 	h.RunScript("echo unsynced >/srv/writer/file")
 	h.RebootSystem()
 	startContainer("third")
-	h.waitForSuccess("mount /dev/disk/by-id/epochvol-db /srv/writer")
+	// The server may have seen its device disconnect before it stopped, and released the volume. The kubelet publishes it again.
+	startPlugin()
+	h.waitForSuccess("! epochvol attachment list --dir " + directory + " | grep -q attaching")
+	publishVolume("/srv/writer", false)
 	h.expectOutput("cat /srv/writer/file", "unsynced")
 }
