@@ -11,3 +11,6 @@
 **Cost.** While an owner is silent, its mirrors' space is unavailable, so growth on their nodes can get `ENOSPC`. During a rolling upgrade the same holds for owners of the previous release, which send no proof.
 
 **Test.** `TestRestartedNodeEvictsOnlyItsExcess`, `TestMirrorKeepsItsCopyAtAnyFillWithoutAProvenOwner` and `TestGrowthIsRefusedAtOnceBesideACopyThatMustStay` fail without the fix. They replace `TestCopyOfSilentOwnerIsEvictedBeforeWritesNeedItsSpace`, which required the bug. `TestPausedCatchUpIsNotReportedAsAnEviction` covers the last cause.
+
+**Open remainder.** The script that restarts nodes under overwrites during an outage passed once after the fix. On 57a51aab it failed once, passed twice, and was stopped twice before its end.
+It fails if a node is below 80% six seconds after its start. The failed run's fills were not kept, and the cause is not traced. The script in which a dead owner's last copy was dropped passes.
