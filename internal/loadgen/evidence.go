@@ -263,7 +263,10 @@ func (r *Run) readResizedVolumes(ctx context.Context) error {
 	for _, v := range r.volumes {
 		if listing := v.getListing(); listing.GetSizeBytes() > v.set.SizeBytes && listing.GetIsServing() {
 			read := nbd.Request{Offset: listing.GetSizeBytes() - history.SectorBytes, Length: history.SectorBytes}
-			if err := v.recordReads(ctx, listing, listing.GetUri(), "", []nbd.Request{read}); err != nil {
+			err := v.retryAtOwner(ctx, func(listing *epochvolv1.Volume) error {
+				return v.recordReads(ctx, listing, listing.GetUri(), "", []nbd.Request{read})
+			})
+			if err != nil {
 				return fmt.Errorf("read the end of resized volume %s: %w", v.name, err)
 			}
 		}

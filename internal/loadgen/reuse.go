@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/history"
 	"github.com/epochvol/epochvol/internal/nbd"
 )
@@ -24,7 +25,11 @@ func (r *Run) checkReusedVolumes(ctx context.Context) error {
 			continue
 		}
 		workers.Go(func() error {
-			content, err := v.readFirstContent(ctx)
+			var content history.Content
+			err := v.retryAtOwner(ctx, func(listing *epochvolv1.Volume) (err error) {
+				content, err = v.readFirstContent(ctx, listing)
+				return err
+			})
 			if err != nil {
 				return fmt.Errorf("inspect the existing volume %s: %w", v.name, err)
 			} else if content == history.ContentCorrupt {
@@ -37,8 +42,9 @@ func (r *Run) checkReusedVolumes(ctx context.Context) error {
 }
 
 // readFirstContent decodes the first sector that is not zero, or returns ContentZero.
-func (v *volume) readFirstContent(ctx context.Context) (history.Content, error) {
-	connection, err := nbd.DialExport(ctx, v.listing.GetUri(), nbd.DialOptions{TLSConfig: v.run.network.GetNBDClientTLSConfig(v.listing.GetNode()), UseBlockStatus: true})
+func (v *volume) readFirstContent(ctx context.Context, listing *epochvolv1.Volume) (history.Content, error) {
+	options := nbd.DialOptions{UseBlockStatus: true}
+	connection, err := nbd.DialOwner(ctx, listing.GetUri(), listing.GetNode(), v.run.network.GetNBDClientTLSConfig, options)
 	if err != nil {
 		return 0, err
 	}

@@ -108,6 +108,20 @@ func (v *volume) getListing() *epochvolv1.Volume {
 	return v.listing
 }
 
+// retryAtOwner calls read, which opens its own connection, until it succeeds or StopTimeout has
+// passed. The volume can move at any time, so each attempt gets a new listing.
+func (v *volume) retryAtOwner(ctx context.Context, read func(listing *epochvolv1.Volume) error) error {
+	ctx, cancel := context.WithTimeout(ctx, v.run.options.StopTimeout)
+	defer cancel()
+	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
+		err := read(v.getListing())
+		if err == nil || !clock.SleepFor(ctx, delay) {
+			return err
+		}
+		_ = v.run.pollVolumes(ctx, []string{v.name}) // The last listing may still be valid.
+	}
+}
+
 func (v *volume) dialSession(ctx context.Context, sessionID, dialCount uint64) (*session, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
