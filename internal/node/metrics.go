@@ -60,6 +60,14 @@ func (s metricSink) addSlowestWrites(totals *replication.StageTotals) {
 	}
 }
 
+func (s metricSink) addWaits(waitSeconds map[string]float64) {
+	description := prometheus.NewDesc("epochvol_write_wait_seconds_total",
+		"Time that writes and flushes waited in each stage, sampled ten times a second.", []string{"stage"}, nil)
+	for stage, seconds := range waitSeconds {
+		s <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, seconds, stage)
+	}
+}
+
 // collectEngineMetrics fails the scrape if the loop does not respond, so that a stalled node does not look healthy.
 func (i *instance) collectEngineMetrics(s metricSink) {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
@@ -98,6 +106,7 @@ func (i *instance) collectEngineMetrics(s metricSink) {
 	s.addHistogram("store_commit_seconds", "Duration of a group commit.", &m.CommitDurations)
 	s.addHistogram("mirror_round_trip_seconds", "Time from sending a batch to a mirror until its confirmation.", &m.MirrorDurations)
 	s.addSlowestWrites(&m.SlowestWrites)
+	s.addWaits(m.WaitSeconds)
 	s.addTenantMetrics(m.Tenants)
 	for _, peer := range m.Peers {
 		s.addPeerGauge("peer_in_flight_bytes", "Log that was sent to the peer and is not confirmed.", peer.Name, float64(peer.InFlightBytes))

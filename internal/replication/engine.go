@@ -158,7 +158,7 @@ func NewEngine(options Options) (*Engine, error) {
 		sealedOwnerEpochs: map[store.GroupID]store.Epoch{},
 		sealedCatalogs:    map[store.GroupID]*wire.ExportCatalog{},
 		peers:             map[string]*peer{}, sessions: map[Session]*link{},
-		regionContacts: map[string]regionContact{},
+		regionContacts: map[string]regionContact{}, metrics: Metrics{WaitSeconds: createWaitSeconds()},
 	}
 	e.allocator = capacity.NewAllocator(e.getSpaceUsage)
 	e.transfers = e.newTransferManager()
@@ -254,6 +254,7 @@ func (e *Engine) runTick() {
 		// This process was not running, so the silence that it observed says nothing about its peers.
 		e.connectedTime = now
 	}
+	e.sampleWaits(now-e.lastTickTime, now)
 	e.lastTickTime = now
 	e.tickCount++
 	e.dropExpiredRecords(now)

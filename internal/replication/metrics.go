@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"maps"
 	"math/bits"
 	"time"
 
@@ -24,6 +25,8 @@ type Metrics struct {
 	// SlowestWrites covers the slowest 1% of the writes of each second.
 	SlowestWrites StageTotals
 	slowestWrites slowestWrites
+	// WaitSeconds sums the waits of all writes and flushes by stage.
+	WaitSeconds map[string]float64
 
 	// MaxLag is the worst lag of the groups that the node serves.
 	MaxLag                                     time.Duration
@@ -65,6 +68,7 @@ func (e *Engine) GetMetrics() Metrics {
 	metrics.ReplicaCount, metrics.BackfillingGroupCount, metrics.RetainedLogBytes = len(e.groups), e.transfers.GetBackfillCount(), e.admission.retainedBytes
 	metrics.slowestWrites.finishInterval(now)
 	metrics.SlowestWrites = metrics.slowestWrites.totals
+	metrics.WaitSeconds = maps.Clone(metrics.WaitSeconds)
 	metrics.Tenants = e.collectTenantMetrics()
 	metrics.MirrorTailBytes = e.mirrors.tailBytes
 	metrics.ScrubCompletedRatio = e.scrub.getCompletedRatio(e.store.GetUsage().LiveBytes)

@@ -18,13 +18,16 @@ func TestStageFollowsWrite(t *testing.T) {
 			o.engine.admission.isWaitingForSpace = true
 		}},
 		{"commit_queue", func() {
-			o.log.pushBack(logEntry{request: o.waitingWrites.popFront().request})
+			o.log.pushBack(logEntry{request: o.waitingWrites.popFront().request, times: writeTimes{durableTime: 1}})
 			o.appended = 1
 		}},
 		{"disk_commit", func() { o.committing = 1 }},
-		{"mirror", func() { o.durable = 1 }},
-		{"loss_window", func() { o.mirror.end = 1 }},
+		{"mirror_window", func() { o.durable = 1 }},
+		{"mirror", func() { o.mirror.position = 1 }},
+		{"event_loop", func() { o.mirror.end = 1 }},
+		{"loss_window", func() { o.lastThrottleTime = 1 }},
 		{"remote_confirmation", func() { o.getEntry(1).needsConfirmation = true }},
+		{"standby_pace", func() { o.confirmed = 1 }},
 	} {
 		step.advanceWrite()
 		if stage := o.findStage(request); stage != step.expectedStage {

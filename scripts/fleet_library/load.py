@@ -1,12 +1,13 @@
 """One host's part of a fleet: its server processes, its generators and the check of their histories."""
 
 import argparse
+import json
 import subprocess
 import sys
 import time
 from pathlib import Path
 
-from . import baseline
+from . import baseline, counters
 from .plan import ATTACHED_COUNT, MIB, Fleet, Host, VolumeClass
 
 MAX_DEPTH, SKEW, VOLUME_SIZE = 32, 0.5, "200GiB"
@@ -49,7 +50,7 @@ def build_bench_command(fleet: Fleet, client: Host, volume_class: VolumeClass, a
         "config": fleet.directory / ("cluster.yaml" if reads_metrics else "clients.yaml"),
         "prefix": f"{volume_class.name}{index}", "volumes": volume_class.count, "size": VOLUME_SIZE,
         "mode": volume_class.mode, "region": fleet.home_region or client.region, "seed": index + 1,
-        "rate": fleet.rate * arguments.rate_factor * share, "skew": SKEW, "max-depth": MAX_DEPTH,
+        "rate": fleet.rate * arguments.rate_factor * share, "skew": SKEW, "max-depth": arguments.max_depth,
         "working-set": max(int(fleet.data_bytes * share), volume_class.count * MIB),
         "warmup": "0s", "duration": f"{arguments.duration}s",
         "history": get_history_directory(fleet, arguments) / volume_class.name,
@@ -109,8 +110,11 @@ def run_attached_load(fleet: Fleet, client: Host, arguments: argparse.Namespace,
 def run_load(fleet: Fleet, arguments: argparse.Namespace) -> int:
     output_directory = arguments.output / arguments.name
     output_directory.mkdir(exist_ok=True)
+    burst = {"start": arguments.burst_start, "duration": arguments.burst_duration, "factor": arguments.burst_factor}
+    (output_directory / f"{arguments.host}.burst").write_text(json.dumps(burst))
     hosts = [host for host in fleet.hosts if host.name == arguments.host]
-    sampler = baseline.start_sampler(fleet, hosts, arguments, output_directory / f"{arguments.host}.samples")
+    samplers = [baseline.start_sampler(fleet, hosts, arguments, output_directory / f"{arguments.host}.samples")]
+    samplers += [counters.start_sampler(fleet, host, arguments, output_directory) for host in hosts if host.role == "storage"]
     failures = []
     for client in (host for host in hosts if host.role == "client"):
         get_history_directory(fleet, arguments).mkdir(parents=True, exist_ok=True)
@@ -123,7 +127,8 @@ def run_load(fleet: Fleet, arguments: argparse.Namespace) -> int:
         if not run_attached_load(fleet, client, arguments, output_directory):
             failures.append(f"{output_directory / client.name}-attach.log")
         failures += [log_path for log_path, generator in generators.items() if generator.wait() != 0]
-    sampler.join()
+    for sampler in samplers:
+        sampler.join()
     for log_path in failures:
         print(f"fleet: a load failed; see {log_path}", file=sys.stderr)
     return 1 if failures else 0

@@ -2,13 +2,17 @@
 
 import json
 import math
+import statistics
 from collections import defaultdict
 from collections.abc import Iterable
 from datetime import datetime
 from pathlib import Path
 from typing import Any
 
+from . import machines
+
 Record = dict[str, Any]
+LAST_MACHINE_COUNT = 5
 
 
 def get_percentile(values: Iterable[float | None], percentile: float) -> float:
@@ -42,7 +46,38 @@ def describe_class(name: str, results: list[Record]) -> dict[str, object]:
     }
 
 
-def describe_period(start: int, end: int, all_entries: list[Record], all_samples: list[Record]) -> dict[str, object]:
+def get_rate_factor(burst: Record, start: int, end: int) -> float:
+    """Returns the mean multiplier of the offered rate between the seconds start and end."""
+    burst_seconds = max(min(end, burst["start"] + burst["duration"]) - max(start, burst["start"]), 0)
+    return 1 + (burst["factor"] - 1) * burst_seconds / (end - start)
+
+
+def print_machines(paths: list[Path], classes: dict[str, list[Record]], burst: Record, start_time: float, seconds: list[int]) -> None:
+    def read_machines(start: int, end: int) -> list[machines.Machine]:
+        return [machine for path in paths if (machine := machines.read_machine(path, start_time + start, start_time + end)).seconds]
+
+    generator_rates = {name: statistics.mean(result["offered_blocks_per_second"] for result in results) for name, results in classes.items()}
+    volume_rates = machines.estimate_volume_rates(read_machines(0, burst["start"] or seconds[-1]), generator_rates)
+    period_rows, last_rows = [], []
+    for start, end in zip(seconds, seconds[1:]):
+        if not (period_machines := read_machines(start, end)):
+            continue
+        machines.set_finish_times(period_machines, volume_rates, get_rate_factor(burst, start, end), end - start)
+        period_machines.sort(key=lambda machine: machine.finish_seconds)
+        period = {"Seconds": f"{start} to {end}"}
+        finish_times = format_percentiles((machine.finish_seconds for machine in period_machines), 50, 90, 100, precision=0)
+        first_machines = period_machines[:math.ceil(0.9 * len(period_machines))]
+        period_rows.append(period | {"Half / 90% / last done, s": finish_times} | machines.describe_machines(first_machines))
+        for machine in period_machines[:-LAST_MACHINE_COUNT - 1:-1] if get_rate_factor(burst, start, end) > 1 else ():
+            name = machine.name + " (hot volume)" * machine.has_hot_volume
+            last_rows.append(period | {"Node": name, "Done, s": round(machine.finish_seconds)} | machines.describe_machines([machine]))
+    for title, rows in (("The mean of the first 90% of the storage machines.", period_rows), ("The last machines of the burst.", last_rows)):
+        if rows:
+            print(f"{title}\n")
+            print_table(rows)
+
+
+def describe_period(start: int, end: int, burst: Record, classes: dict[str, list[Record]], all_entries: list[Record], all_samples: list[Record]) -> dict[str, object]:
     entries = [entry for entry in all_entries if start < entry["second"] <= end]
     samples = [sample for sample in all_samples if start < sample["second"] <= end]
     main_entries = [entry for entry in entries if entry["class"] == "main"]
@@ -57,9 +92,15 @@ def describe_period(start: int, end: int, all_entries: list[Record], all_samples
     def list_percentages(state: str) -> list[float]:
         return [100 * ticks[state] / max(sum(ticks.values()), 1) for ticks in cpu_ticks]
 
+    def get_carried_percent(*names: str) -> float:
+        offered_rate = sum(result["offered_blocks_per_second"] for name in names for result in classes.get(name, []))
+        block_count = sum(entry["blocks_per_second"] for entry in entries if entry["class"] in names)
+        return 100 * block_count / (offered_rate * get_rate_factor(burst, start, end) * (end - start) or math.nan)
+
     return {
         "Seconds": f"{start} to {end}",
         "Blocks/s": round(sum(entry["blocks_per_second"] for entry in entries) / (end - start)),
+        "Carried, %: all; hot": f"{get_carried_percent(*classes):.1f}; {get_carried_percent('hot'):.0f}",
         "Skipped": sum(entry["skipped_actions"] for entry in entries),
         "Commit p50": format_percentiles((entry["commit_p50_ms"] for entry in main_entries), 50),
         "Commit p99": format_percentiles((entry["commit_p99_ms"] for entry in main_entries), 50, 100, precision=0),
@@ -103,7 +144,9 @@ def print_report(directories: list[Path], boundaries: list[int]) -> int:
     print("Lag: p99 / maximum. Storage hosts in a second: idle p50 / p5, steal p50 / p99.\n")
     last_second = max(entry["second"] for entry in entries)
     seconds = sorted({0, last_second, *(second for second in boundaries if 0 < second < last_second)})
-    print_table([describe_period(start, end, entries, samples) for start, end in zip(seconds, seconds[1:])])
+    burst = json.loads(list_files("*.burst")[0].read_text())
+    print_table([describe_period(start, end, burst, classes, entries, samples) for start, end in zip(seconds, seconds[1:])])
+    print_machines(list_files("*.counters"), classes, burst, start_time, seconds)
 
     metered = max(results, key=lambda result: result["server"]["processes"])
     server, rate = metered["server"], sum(result["blocks_per_second"] for result in results)
