@@ -144,6 +144,7 @@ func (e *Engine) hasCommitRoom(dataBytes int) bool {
 	if e.isShared() {
 		limitBytes = maxSharedCommitBytes
 	}
+	limitBytes = max(limitBytes, int(e.commit.rate.ScaleLimit(maxSharedCommitBytes)))
 	if e.commit.isRunning {
 		return pendingBytes+dataBytes <= limitBytes/2
 	}

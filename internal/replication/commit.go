@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/replication/flow"
 	"github.com/epochvol/epochvol/internal/store"
 )
 
@@ -13,6 +14,7 @@ type commitState struct {
 	startTime, endTime time.Duration
 	durablePosition    store.Position
 	startCount         uint64
+	rate               flow.ServiceRate
 
 	// What waits for the next commit.
 	pendingBytes int
@@ -60,7 +62,7 @@ func (c *commitState) resetForStart(now time.Duration) {
 	*c = commitState{
 		isRunning: true, startTime: now, startCount: c.startCount + 1, durablePosition: c.durablePosition,
 		owners: make([]*owner, 0, len(c.owners)), follower: c.follower, pacer: c.pacer,
-		takesDeferredWrite: c.hasDeferredWrite,
+		takesDeferredWrite: c.hasDeferredWrite, rate: c.rate,
 	}
 }
 
@@ -76,6 +78,7 @@ func (e *Engine) startCommit(now time.Duration) {
 		return
 	}
 	e.addPositionsToCommit()
+	totalBytes := uint64(c.pendingBytes + c.mirrorBytes + c.follower.pendingBytes)
 	c.follower.recordCommitStart(len(c.owners) > 0, now)
 	c.pacer.recordCommitStart()
 	owners, receivers, callbacks := c.owners, c.receivers, c.callbacks
@@ -101,6 +104,7 @@ func (e *Engine) startCommit(now time.Duration) {
 		}
 		c.isRunning, c.durablePosition = false, e.getReportedPosition(position)
 		c.endTime = e.getTime()
+		c.rate.RecordSample(totalBytes, c.endTime-now, c.endTime)
 		e.mirrors.noteCommit(mirrorBytes, c.endTime-now)
 		e.metrics.CommitDurations.addDuration(c.endTime - now)
 		for _, o := range owners {

@@ -54,8 +54,11 @@ const (
 	// DefaultMaxRetainedBytes is the default of Options.MaxRetainedBytes.
 	DefaultMaxRetainedBytes = 512 << 20
 	// The owners' part of a commit is at most maxCommitBytes, or maxSharedCommitBytes on a shared node.
+	// After delayed commits, flow.ServiceRate raises it to up to four times the latter.
 	maxCommitBytes       = 4 << 20
 	maxSharedCommitBytes = 2 << 20
+	// A group with minDeepQueueWriteCount unanswered writes sends each to its mirror at once.
+	minDeepQueueWriteCount = 12
 	// A group may keep at least lightGroupBytes of log in memory although the node is at its limit.
 	lightGroupBytes    = 64 << 10
 	spaceRetryInterval = 2 * time.Millisecond

@@ -190,10 +190,11 @@ func (s *stream) sendCommand(command *wire.StreamCommand) {
 	}
 }
 
-// getLimit returns the last record that the follower may receive. The mirror gets each commit as it starts, in one batch.
+// getLimit returns the last record that the follower may receive. The mirror gets each commit as it starts,
+// in one batch, except for the records of sendEarlyToMirror.
 func (s *stream) getLimit() store.Sequence {
 	if s.isMirror() {
-		return max(s.owner.committing, s.owner.durable)
+		return max(s.owner.committing, s.owner.durable, s.owner.earlyMirrorEnd)
 	}
 	if now := s.owner.engine.getTime(); s.isAwaitingFollowerEnd() || s.mustYieldToTailFetch(now) || s.isDeferred(now) {
 		return s.position
