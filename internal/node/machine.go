@@ -107,7 +107,7 @@ func (m *machine) runProbe() (err error) {
 		}
 	}
 	block := vfs.AllocateBuffer(vfs.AlignmentBytes)
-	if err := m.probeFile.WriteRange(block, 0); err != nil {
+	if err := m.probeFile.WriteRange(0, block); err != nil {
 		return err
 	}
 	if err := m.probeFile.SyncData(); err != nil {

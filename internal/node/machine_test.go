@@ -61,9 +61,9 @@ func (f *recordingFile) recordOperation(name string) error {
 	return nil
 }
 
-func (f *recordingFile) ReadRange([]byte, int64) error  { return f.recordOperation("read") }
-func (f *recordingFile) WriteRange([]byte, int64) error { return f.recordOperation("write") }
-func (f *recordingFile) SyncData() error                { return f.recordOperation("sync") }
+func (f *recordingFile) ReadRange([]byte, int64) error     { return f.recordOperation("read") }
+func (f *recordingFile) WriteRange(int64, ...[]byte) error { return f.recordOperation("write") }
+func (f *recordingFile) SyncData() error                   { return f.recordOperation("sync") }
 
 // Clients that wait for slow reads stop writing, after which commits and writes are fast.
 func TestDiskProbeWritesAndReads(t *testing.T) {

@@ -20,7 +20,7 @@ const (
 // recycled, and its methods do nothing.
 type Buffer struct {
 	Counter
-	// Data has no spare capacity. It is aligned to PageBytes if it is at least that large.
+	// Data has no spare capacity. If it has at least PageBytes, its start or its end is aligned to that.
 	Data []byte
 	// Checksums is empty at first. It is storage that has the same lifetime as Data.
 	Checksums []uint32
@@ -70,6 +70,18 @@ func AllocateDirtyBuffer(sizeBytes int) *Buffer {
 	assertPoisoned(b.storage)
 	b.addFirstReference()
 	b.Data = b.storage[:sizeBytes:sizeBytes]
+	return b
+}
+
+// AllocateEndAlignedBuffer is AllocateDirtyBuffer for a header that is followed by whole pages. It
+// aligns the end of Data instead of its start, so that direct I/O can use those pages.
+func AllocateEndAlignedBuffer(sizeBytes int) *Buffer {
+	paddingBytes := 0
+	if sizeBytes > PageBytes {
+		paddingBytes = (PageBytes - sizeBytes%PageBytes) % PageBytes
+	}
+	b := AllocateDirtyBuffer(paddingBytes + sizeBytes)
+	b.Data = b.Data[paddingBytes:]
 	return b
 }
 

@@ -165,3 +165,13 @@ func TestUnusedClassesDoNotDisplaceTheWorkingSet(t *testing.T) {
 		t.Errorf("missCount=%d of %d buffers, expected 0", missCount, bufferCount)
 	}
 }
+
+func TestEndAlignedBufferHasAlignedPages(t *testing.T) {
+	for _, sizeBytes := range []int{PageBytes, PageBytes + 1, 3*PageBytes - 1, 3 * PageBytes, maxClassBytes + 100} {
+		b := AllocateEndAlignedBuffer(sizeBytes)
+		if misalignment := GetMisalignment(b.Data[sizeBytes%PageBytes:], PageBytes); len(b.Data) != sizeBytes || misalignment != 0 {
+			t.Errorf("sizeBytes=%d gave length=%d misalignment=%d", sizeBytes, len(b.Data), misalignment)
+		}
+		b.ReleaseBuffer()
+	}
+}

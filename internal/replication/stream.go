@@ -301,7 +301,9 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 		if s.fragmentBytes == 0 {
 			fragment = createFirstFragment(record)
 		}
-		if fragmentBytes := max(endWeight-b.weight, minQuantumBytes); len(data) > fragmentBytes {
+		// Whole blocks keep the batch's other records aligned, so the follower's store need not copy them.
+		blockCount := (max(endWeight-b.weight, minQuantumBytes) + store.BlockSizeBytes - 1) / store.BlockSizeBytes
+		if fragmentBytes := blockCount * store.BlockSizeBytes; len(data) > fragmentBytes {
 			data = data[:fragmentBytes]
 			s.fragmentBytes += fragmentBytes
 		} else {

@@ -7,7 +7,7 @@ import (
 	"github.com/epochvol/epochvol/internal/store/log"
 )
 
-// maxStartedCommitBytes bounds what StartCommit copies on the caller's thread.
+// maxStartedCommitBytes bounds what StartCommit encodes on the caller's thread.
 const maxStartedCommitBytes = 512 << 10
 
 // StartCommit is CommitMutations for an event loop: it never waits for the disk. It calls done,
@@ -49,7 +49,7 @@ func (s *Store) startWrite(mutations []mutation, done func(error)) {
 	}
 	extents := []log.Extent{{Segment: writer.Segment, EndOffset: writer.Offset}}
 	finish := func(err error) { done(s.finishCommit(mutations, sizeBytes, extents, err)) }
-	offset := writer.Offset - uint64(len(frame))
+	offset := writer.Offset - uint64(frame.CountBytes())
 	if s.canCopyFrame(frame) {
 		finishFrame, finishCopy := joinCompletions(finish)
 		writer.Segment.StartDurableWrite(frame, offset, finishFrame)

@@ -25,10 +25,10 @@ func (f deferringFilesystem) OpenFile(path string) (vfs.File, error) {
 	return deferringFile{file, f.writes}, err
 }
 
-func (f deferringFile) StartDurableWrite(buffer []byte, offset int64, done func(error)) {
+func (f deferringFile) StartDurableWrite(data vfs.Vector, offset int64, done func(error)) {
 	f.writes <- func(err error) {
 		if err == nil {
-			err = errors.Join(f.WriteRange(buffer, offset), f.SyncData())
+			err = errors.Join(f.WriteRange(offset, data...), f.SyncData())
 		}
 		done(err)
 	}

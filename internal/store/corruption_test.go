@@ -103,7 +103,7 @@ func TestCorruptLogIsDistinguishedFromTornWrite(t *testing.T) {
 				}
 			}
 			if !hasLogMark {
-				requireNoError(t, s.superblockFile.WriteRange(vfs.AllocateBuffer(logMarkBytes), superblockFileBytes))
+				requireNoError(t, s.superblockFile.WriteRange(superblockFileBytes, vfs.AllocateBuffer(logMarkBytes)))
 			}
 			flipBit(t, s, header+20)
 			expectsLoss := hasLogMark || corruptIndex < commitCount-1

@@ -44,7 +44,7 @@ func (s *Store) getFrameCopyOffset(commitNumber uint64) int64 {
 // follows the superblock with a new nonce. On a full filesystem, every commit gets a mark instead.
 func (s *Store) allocateFrameCopies() error {
 	zeros := vfs.AllocateBuffer(int(frameCopySlotCount * getFrameCopyBytes(s.options.SegmentBytes)))
-	err := s.superblockFile.WriteRange(zeros, s.getFrameCopyOffset(0))
+	err := s.superblockFile.WriteRange(s.getFrameCopyOffset(0), zeros)
 	if vfs.IsOutOfSpace(err) {
 		return nil
 	}
@@ -59,15 +59,15 @@ func (s *Store) allocateFrameCopies() error {
 }
 
 // canCopyFrame reports whether a copy can replace the mark of frame, which is a whole commit.
-func (s *Store) canCopyFrame(frame []byte) bool {
-	_, hasShortHeader := log.DecodeShortHeader(frame[:BlockSizeBytes], s.log.writer.Nonce)
-	isSmall := uint64(len(frame)) <= getFrameCopyBytes(s.options.SegmentBytes)
+func (s *Store) canCopyFrame(frame vfs.Vector) bool {
+	_, hasShortHeader := log.DecodeShortHeader(frame[0][:BlockSizeBytes], s.log.writer.Nonce)
+	isSmall := uint64(frame.CountBytes()) <= getFrameCopyBytes(s.options.SegmentBytes)
 	return s.log.hasFrameCopySlots && isSmall && hasShortHeader && !s.mark.hasNewSegments
 }
 
 // startFrameCopy writes the frame of the writer's last commit to its slot.
-func (s *Store) startFrameCopy(frame []byte, done func(error)) {
-	s.counters.writtenBytes.Add(uint64(len(frame)))
+func (s *Store) startFrameCopy(frame vfs.Vector, done func(error)) {
+	s.counters.writtenBytes.Add(uint64(frame.CountBytes()))
 	offset := s.getFrameCopyOffset(s.log.writer.CommitNumber - 1)
 	s.superblockFile.(vfs.DurableWriter).StartDurableWrite(frame, offset, done)
 }

@@ -53,7 +53,7 @@ func copyFileBlock(t *testing.T, source, destination *vfs.Memory, block fileBloc
 	requireNoError(t, errors.Join(inputErr, outputErr))
 	data := vfs.AllocateBuffer(BlockSizeBytes)
 	requireNoError(t, input.ReadRange(data, block.offset))
-	requireNoError(t, errors.Join(output.WriteRange(data, block.offset), output.SyncData()))
+	requireNoError(t, errors.Join(output.WriteRange(block.offset, data), output.SyncData()))
 }
 
 func damageFileBlocks(t *testing.T, filesystem *vfs.Memory, blocks ...fileBlock) *vfs.Memory {

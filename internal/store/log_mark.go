@@ -117,5 +117,5 @@ func (s *Store) writeLogMark(newSegments []markedSegment) error {
 func (s *Store) startLogMark(done func(error)) {
 	block, offset := s.mark.advanceMark(s.log.writer.CommitNumber, nil)
 	s.counters.writtenBytes.Add(BlockSizeBytes)
-	s.superblockFile.(vfs.DurableWriter).StartDurableWrite(block, offset, done)
+	s.superblockFile.(vfs.DurableWriter).StartDurableWrite(vfs.Vector{block}, offset, done)
 }

@@ -28,7 +28,7 @@ func loadFixtureStore(t *testing.T, version int) (filesystem *vfs.Memory, descri
 		requireNoError(t, err)
 		buffer := vfs.AllocateBuffer(len(data))
 		copy(buffer, data)
-		requireNoError(t, errors.Join(file.WriteRange(buffer, 0), file.SyncData(), file.Close()))
+		requireNoError(t, errors.Join(file.WriteRange(0, buffer), file.SyncData(), file.Close()))
 	}
 	requireNoError(t, filesystem.SyncDirectory(testDirectory))
 	return filesystem, description

@@ -24,7 +24,6 @@ type relocation struct {
 	// copies has the new locations of the reads. Those in slotWrites come first.
 	copies     []log.BlockReference
 	slotWrites []slotWrite
-	slotBuffer []byte
 	// finishedTargets get no copies of a later relocation.
 	finishedTargets []*segment.Segment
 }

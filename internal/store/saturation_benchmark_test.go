@@ -57,21 +57,25 @@ func (d *modelledDisk) OpenFile(path string) (vfs.File, error) {
 	return modelledFile{file, d}, err
 }
 
-func (d *modelledDisk) ReadBatch(requests []vfs.Request) { d.runBatch(requests, vfs.File.ReadRange) }
+func (d *modelledDisk) ReadBatch(requests []vfs.Request) {
+	d.runBatch(requests, func(file vfs.File, r *vfs.Request) error { return file.ReadRange(r.Buffer, r.Offset) })
+}
 
-func (d *modelledDisk) WriteBatch(requests []vfs.Request) { d.runBatch(requests, vfs.File.WriteRange) }
+func (d *modelledDisk) WriteBatch(requests []vfs.Request) {
+	d.runBatch(requests, func(file vfs.File, r *vfs.Request) error { return file.WriteRange(r.Offset, r.Data...) })
+}
 
-func (d *modelledDisk) runBatch(requests []vfs.Request, transfer func(vfs.File, []byte, int64) error) {
+func (d *modelledDisk) runBatch(requests []vfs.Request, transfer func(vfs.File, *vfs.Request) error) {
 	sizeBytes := 0
 	for _, request := range requests {
-		sizeBytes += len(request.Buffer)
+		sizeBytes += len(request.Buffer) + request.Data.CountBytes()
 	}
 	defer sleepUntil(d.enqueueRequests(len(requests), sizeBytes))
 	for index := range requests {
 		request := &requests[index]
 		var file vfs.File
 		if file, request.Err = request.Source.AcquireFile(); request.Err == nil {
-			request.Err = transfer(file.(modelledFile).File, request.Buffer, request.Offset)
+			request.Err = transfer(file.(modelledFile).File, request)
 			request.Source.ReleaseFile()
 		}
 	}
@@ -91,9 +95,9 @@ func (f modelledFile) ReadRange(buffer []byte, offset int64) error {
 	return f.File.ReadRange(buffer, offset)
 }
 
-func (f modelledFile) WriteRange(buffer []byte, offset int64) error {
-	defer sleepUntil(f.disk.enqueueRequests(1, len(buffer)))
-	return f.File.WriteRange(buffer, offset)
+func (f modelledFile) WriteRange(offset int64, buffers ...[]byte) error {
+	defer sleepUntil(f.disk.enqueueRequests(1, vfs.Vector(buffers).CountBytes()))
+	return f.File.WriteRange(offset, buffers...)
 }
 
 func (f modelledFile) SyncData() error {

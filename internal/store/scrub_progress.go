@@ -40,7 +40,7 @@ func (s *Store) SaveScrubProgress(progress ScrubProgress) error {
 		uint64(group), uint64(s.scrub.Volume), s.scrub.Block)
 	codec.ByteOrder.PutUint32(block, ComputeChecksum(block[4:]))
 	return s.accessScrubFile(func(file vfs.File) error {
-		return errors.Join(file.WriteRange(block, 0), file.SyncData(),
+		return errors.Join(file.WriteRange(0, block), file.SyncData(),
 			s.options.Filesystem.SyncDirectory(s.options.Directory))
 	})
 }

@@ -65,7 +65,7 @@ func (s *Store) selectReuseTargets() {
 // assignFreeSlots sets the copies and the slotWrites of r for as many of its reads as targets have room for.
 func (s *Store) assignFreeSlots(r *relocation) error {
 	c := &s.collection
-	r.copies, r.slotWrites, r.slotBuffer = r.copies[:0], nil, r.slotBuffer[:0]
+	r.copies, r.slotWrites = r.copies[:0], nil
 	for len(r.copies) < len(r.reads) {
 		if err := s.openTarget(); err != nil || c.slotWriter == nil {
 			return err
@@ -75,7 +75,7 @@ func (s *Store) assignFreeSlots(r *relocation) error {
 			address := c.slotWriter.AddBlock(read.BlockIdentity, getBlockData(r.buffer, read.bufferIndex))
 			r.copies = append(r.copies, log.BlockReference{Location: address})
 		}
-		requests, table := c.slotWriter.EncodeWrites(&r.slotBuffer)
+		requests, table := c.slotWriter.EncodeWrites()
 		r.slotWrites = append(r.slotWrites, slotWrite{c.slotWriter.Segment, requests, table})
 	}
 	return nil

@@ -119,7 +119,7 @@ func (s *Store) repairSuperblock(staleOffsets []int64) (err error) {
 
 func (s *Store) writeSuperblockSlot(slot []byte, offset int64) error {
 	s.counters.writtenBytes.Add(BlockSizeBytes)
-	if err := s.superblockFile.WriteRange(slot, offset); err != nil {
+	if err := s.superblockFile.WriteRange(offset, slot); err != nil {
 		return err
 	}
 	return s.superblockFile.SyncData()

@@ -86,7 +86,7 @@ func (r *receiver) reserveChunk(header chunkHeader, shouldWait bool) (*incomingM
 	}
 	if message == nil {
 		message = &incomingMessage{
-			buffer:              pool.AllocateDirtyBuffer(header.messageBytes),
+			buffer:              pool.AllocateEndAlignedBuffer(header.messageBytes), // The store writes its blocks in place.
 			remainingChunkCount: countChunks(header.messageBytes, r.parameters.getChunkBytes()),
 		}
 		r.messages[header.messageNumber] = message

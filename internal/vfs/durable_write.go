@@ -4,41 +4,41 @@ import "golang.org/x/sys/unix"
 
 // DurableWriter is a File that an event loop can write without waiting for the disk.
 type DurableWriter interface {
-	// StartDurableWrite never blocks. It calls done on any goroutine once buffer is durable at
+	// StartDurableWrite never blocks. It calls done on any goroutine once data is durable at
 	// offset. Earlier writes need not become durable. The file must stay open until done, which
 	// must not block, and calls for one file must not overlap.
-	StartDurableWrite(buffer []byte, offset int64, done func(error))
+	StartDurableWrite(data Vector, offset int64, done func(error))
 }
 
 type durableWrite struct {
 	file   File
-	buffer []byte
+	data   Vector
 	offset int64
 	done   func(error)
 }
 
 func (w durableWrite) performBlocking() {
-	err := w.file.WriteRange(w.buffer, w.offset)
+	err := w.file.WriteRange(w.offset, w.data...)
 	if err == nil {
 		err = w.file.SyncData()
 	}
 	w.done(err)
 }
 
-func (f *osFile) StartDurableWrite(buffer []byte, offset int64, done func(error)) {
-	write := durableWrite{f, buffer, offset, done}
+func (f *osFile) StartDurableWrite(data Vector, offset int64, done func(error)) {
+	write := durableWrite{f, data, offset, done}
 	ring, err := getWriteRing()
 	if err != nil || !f.lockExclusively() || !ring.queueWrite(write) {
 		go write.performBlocking()
 	}
 }
 
-func (f *throttledFile) StartDurableWrite(buffer []byte, offset int64, done func(error)) {
+func (f *throttledFile) StartDurableWrite(data Vector, offset int64, done func(error)) {
 	if f.filesystem.throttle.IsThrottling() {
-		go durableWrite{f, buffer, offset, done}.performBlocking()
+		go durableWrite{f, data, offset, done}.performBlocking()
 		return
 	}
-	f.osFile.StartDurableWrite(buffer, offset, done)
+	f.osFile.StartDurableWrite(data, offset, done)
 }
 
 // lockExclusively precedes each write through io_uring. Such a write can outlive a killed process

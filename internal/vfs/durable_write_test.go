@@ -13,7 +13,7 @@ import (
 
 func startDurableWrite(file File, buffer []byte, offset int64) <-chan error {
 	result := make(chan error, 1)
-	file.(DurableWriter).StartDurableWrite(buffer, offset, func(err error) { result <- err })
+	file.(DurableWriter).StartDurableWrite(Vector{buffer}, offset, func(err error) { result <- err })
 	return result
 }
 

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"io/fs"
@@ -9,8 +10,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"github.com/epochvol/epochvol/internal/pool"
 )
 
 // Memory is a deterministic in-memory Filesystem that tracks which changes are durable.
@@ -190,18 +189,19 @@ type memoryFile struct {
 }
 
 // runOperation refuses what the kernel refuses of a file opened with O_DIRECT.
-func (f *memoryFile) runOperation(kind OperationKind, buffer []byte, offset int64, apply func()) error {
+func (f *memoryFile) runOperation(kind OperationKind, data Vector, offset int64, apply func()) error {
 	if f.isClosed.Load() {
 		return &fs.PathError{Op: string(kind), Path: f.path, Err: fs.ErrClosed}
 	}
-	if offset < 0 || offset%AlignmentBytes != 0 || len(buffer)%AlignmentBytes != 0 || len(buffer) > 0 && pool.GetMisalignment(buffer, AlignmentBytes) != 0 {
-		return fmt.Errorf("%s %s: offset=%d length=%d or the buffer address is not aligned: %w", kind, f.path, offset, len(buffer), fs.ErrInvalid)
+	isMisaligned := func(buffer []byte) bool { return !IsAligned(buffer) }
+	if offset < 0 || offset%AlignmentBytes != 0 || slices.ContainsFunc(data, isMisaligned) {
+		return fmt.Errorf("%s %s: offset=%d, or the length or the address of a buffer, is not aligned: %w", kind, f.path, offset, fs.ErrInvalid)
 	}
-	return f.memory.runOperation(Operation{Kind: kind, Path: f.path, Offset: offset, Length: len(buffer)}, apply)
+	return f.memory.runOperation(Operation{Kind: kind, Path: f.path, Offset: offset, Length: data.CountBytes()}, apply)
 }
 
 func (f *memoryFile) ReadRange(buffer []byte, offset int64) error {
-	return f.runOperation(OperationRead, buffer, offset, func() {
+	return f.runOperation(OperationRead, Vector{buffer}, offset, func() {
 		for start := 0; start < len(buffer); start += AlignmentBytes {
 			if page := getPage(f.inode.pages, (int(offset)+start)/AlignmentBytes); page != nil {
 				copy(buffer[start:], page)
@@ -212,9 +212,9 @@ func (f *memoryFile) ReadRange(buffer []byte, offset int64) error {
 	})
 }
 
-func (f *memoryFile) WriteRange(buffer []byte, offset int64) error {
-	return f.runOperation(OperationWrite, buffer, offset, func() {
-		write := memoryWrite{pageIndex: int(offset / AlignmentBytes), data: slices.Clone(buffer)}
+func (f *memoryFile) WriteRange(offset int64, buffers ...[]byte) error {
+	return f.runOperation(OperationWrite, buffers, offset, func() {
+		write := memoryWrite{pageIndex: int(offset / AlignmentBytes), data: bytes.Join(buffers, nil)}
 		f.inode.pages = write.applyWrite(f.inode.pages)
 		f.inode.unsyncedWrites = append(f.inode.unsyncedWrites, write)
 	})

@@ -159,9 +159,8 @@ func (f *osFile) ReadRange(buffer []byte, offset int64) error {
 	return err
 }
 
-func (f *osFile) WriteRange(buffer []byte, offset int64) error {
-	_, err := f.WriteAt(buffer, offset)
-	return err
+func (f *osFile) WriteRange(offset int64, buffers ...[]byte) error {
+	return f.callWithDescriptor("write", func(descriptor int) error { return writeVector(descriptor, offset, buffers) })
 }
 
 func (f *osFile) AllocateSpace(sizeBytes int64, writesZeros bool) error {
@@ -178,7 +177,7 @@ func (f *osFile) AllocateSpace(sizeBytes int64, writesZeros bool) error {
 	}
 	zeros := AllocateBuffer(zeroChunkBytes)
 	for offset := int64(0); offset < sizeBytes; offset += zeroChunkBytes {
-		if err := f.WriteRange(zeros[:min(zeroChunkBytes, sizeBytes-offset)], offset); err != nil {
+		if err := f.WriteRange(offset, zeros[:min(zeroChunkBytes, sizeBytes-offset)]); err != nil {
 			return err
 		}
 	}

@@ -73,7 +73,7 @@ func TestOpenDropsCleanPages(t *testing.T) {
 func TestReadDoesNotUpdateAccessTime(t *testing.T) {
 	path, filesystem := filepath.Join(t.TempDir(), "segment"), NewOS()
 	file := openFile(t, filesystem, path)
-	requireNoError(t, file.WriteRange(makePage(1), 0), os.Chtimes(path, time.Unix(1, 0), time.Time{}))
+	requireNoError(t, file.WriteRange(0, makePage(1)), os.Chtimes(path, time.Unix(1, 0), time.Time{}))
 	requests := []Request{{Source: openedFile{file}, Buffer: makePage(0)}}
 	AwaitReads(filesystem, requests)
 	var status unix.Stat_t

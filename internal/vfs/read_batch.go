@@ -23,6 +23,8 @@ type batchRunner struct {
 	blocks   [batchDepth]controlBlock
 	pointers [batchDepth]*controlBlock
 	events   [batchDepth]completionEvent
+	// regions has the memory of the writes in blocks. The kernel copies it within io_submit.
+	regions [batchDepth][]unix.Iovec
 }
 
 var getBatchRunners = sync.OnceValue(func() chan *batchRunner {
@@ -66,11 +68,20 @@ func runBatch(requests []Request, command uint16) bool {
 
 // repeatBlocking performs a request without AIO.
 func (r *batchRunner) repeatBlocking(request *Request) {
-	if r.command == aioCommandWrite {
+	if r.command == aioCommandWriteVector {
 		request.performWrite()
 	} else {
 		request.performRead()
 	}
+}
+
+// convertToWrite makes the control block at blockIndex write data. If data has too many regions, the
+// write is short, and reapCompletions repeats it.
+func (r *batchRunner) convertToWrite(blockIndex int, data Vector) {
+	regions := data.appendRegions(r.regions[blockIndex][:0])
+	r.regions[blockIndex] = regions
+	block := &r.blocks[blockIndex]
+	block.command, block.buffer, block.length = aioCommandWriteVector, getRegionsAddress(regions), uint64(len(regions))
 }
 
 // submitRequests returns how many of requests[startIndex:endIndex] the kernel took. It completes the others.
@@ -81,7 +92,9 @@ func (r *batchRunner) submitRequests(requests []Request, startIndex, endIndex in
 		file, requests[index].Err = requests[index].Source.AcquireFile()
 		if requests[index].Err == nil {
 			r.blocks[len(pointers)] = makeReadBlock(uint64(index), getOSFile(file), &requests[index])
-			r.blocks[len(pointers)].command = r.command
+			if r.command == aioCommandWriteVector {
+				r.convertToWrite(len(pointers), requests[index].Data)
+			}
 			pointers = append(pointers, &r.blocks[len(pointers)])
 		}
 	}
@@ -110,7 +123,7 @@ func (r *batchRunner) reapCompletions(requests []Request, minCount int) int {
 	}
 	for _, event := range r.events[:count] {
 		request := &requests[event.data]
-		if event.result != int64(len(request.Buffer)) {
+		if event.result != int64(len(request.Buffer)+request.Data.CountBytes()) {
 			r.repeatBlocking(request) // It is at the end of the file, or has an error.
 		} else if r.command == aioCommandRead {
 			countRead(len(request.Buffer))

@@ -42,7 +42,7 @@ func mapBlockingPage(t *testing.T) (page []byte, faults *os.File) {
 func TestBlockedSubmissionDoesNotStopTheProcess(t *testing.T) {
 	filesystem := NewOS()
 	file := openFile(t, filesystem, filepath.Join(t.TempDir(), "segment"))
-	requireNoError(t, file.WriteRange(makePage(1), 0))
+	requireNoError(t, file.WriteRange(0, makePage(1)))
 	page, faults := mapBlockingPage(t)
 	holder := exec.Command("sleep", "20") // Its exit ends the fault, even if this process is stopped.
 	holder.ExtraFiles = []*os.File{faults}

@@ -25,7 +25,7 @@ func TestTmpfsReadsNeedNoGoroutines(t *testing.T) {
 	requests := make([]Request, pageCount)
 	for index := range requests {
 		offset := int64(index) * AlignmentBytes
-		requireNoError(t, file.WriteRange(makePage(byte(index+1)), offset))
+		requireNoError(t, file.WriteRange(offset, makePage(byte(index+1))))
 		requests[index] = Request{Source: openedFile{file}, Buffer: makePage(0), Offset: offset}
 	}
 

@@ -20,7 +20,7 @@ func TestWorkersCompleteEveryCallbackAndRead(t *testing.T) {
 		filesystem := NewOS()
 		file := openFile(t, filesystem, path)
 		for pageIndex := range pageCount {
-			requireNoError(t, file.WriteRange(makePage(byte(pageIndex)), int64(pageIndex)*AlignmentBytes))
+			requireNoError(t, file.WriteRange(int64(pageIndex)*AlignmentBytes, makePage(byte(pageIndex))))
 		}
 		var chains sync.WaitGroup
 		var readPages func(pageIndex, remainingCount int)

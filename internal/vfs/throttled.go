@@ -79,8 +79,8 @@ func (f *throttledFile) ReadRange(buffer []byte, offset int64) error {
 	return f.filesystem.runOperations(1, func() error { return f.osFile.ReadRange(buffer, offset) })
 }
 
-func (f *throttledFile) WriteRange(buffer []byte, offset int64) error {
-	return f.filesystem.runOperations(1, func() error { return f.osFile.WriteRange(buffer, offset) })
+func (f *throttledFile) WriteRange(offset int64, buffers ...[]byte) error {
+	return f.filesystem.runOperations(1, func() error { return f.osFile.WriteRange(offset, buffers...) })
 }
 
 func (f *throttledFile) SyncData() error { return f.filesystem.runOperations(1, f.osFile.SyncData) }

@@ -72,9 +72,9 @@ type FileSource interface {
 type File interface {
 	// ReadRange fills buffer from offset. Bytes beyond the end of the file read as zeros.
 	ReadRange(buffer []byte, offset int64) error
-	// WriteRange writes buffer at offset. Until SyncData returns, a crash can keep any subset
-	// of its sectors.
-	WriteRange(buffer []byte, offset int64) error
+	// WriteRange writes the concatenation of buffers at offset. Until SyncData returns, a crash can
+	// keep any subset of its sectors.
+	WriteRange(offset int64, buffers ...[]byte) error
 	// AllocateSpace reserves sizeBytes for a new file. If writesZeros is true it also writes
 	// that range, so that SyncData after a later write needs no filesystem metadata update.
 	AllocateSpace(sizeBytes int64, writesZeros bool) error
@@ -86,21 +86,32 @@ type File interface {
 // Request is one read or write of a batch.
 type Request struct {
 	Source FileSource
+	// A read fills Buffer, and a write takes Data.
 	Buffer []byte
+	Data   Vector
 	Offset int64
 	Err    error
 }
 
-func (r *Request) performRead() { r.performTransfer(File.ReadRange) }
+func (r *Request) performRead() {
+	r.performTransfer(func(file File) error { return file.ReadRange(r.Buffer, r.Offset) })
+}
 
-func (r *Request) performWrite() { r.performTransfer(File.WriteRange) }
+func (r *Request) performWrite() {
+	r.performTransfer(func(file File) error { return file.WriteRange(r.Offset, r.Data...) })
+}
 
-func (r *Request) performTransfer(transfer func(File, []byte, int64) error) {
+func (r *Request) performTransfer(transfer func(File) error) {
 	var file File
 	if file, r.Err = r.Source.AcquireFile(); r.Err == nil {
-		r.Err = transfer(file, r.Buffer, r.Offset)
+		r.Err = transfer(file)
 		r.Source.ReleaseFile()
 	}
+}
+
+// IsAligned reports whether a read or a write can use buffer.
+func IsAligned(buffer []byte) bool {
+	return len(buffer) == 0 || len(buffer)%AlignmentBytes == 0 && pool.GetMisalignment(buffer, AlignmentBytes) == 0
 }
 
 // AllocateBuffer returns sizeBytes of zeros at an address that is a multiple of AlignmentBytes.

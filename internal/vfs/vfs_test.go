@@ -49,7 +49,7 @@ func TestFilesystemContract(t *testing.T) {
 			file := openFile(t, filesystem, directory+"/b")
 			openFile(t, filesystem, directory+"/a")
 			openFile(t, filesystem, directory+"/c")
-			requireNoError(t, file.AllocateSpace(3*AlignmentBytes, true), file.WriteRange(makePage(7), AlignmentBytes), file.SyncData(),
+			requireNoError(t, file.AllocateSpace(3*AlignmentBytes, true), file.WriteRange(AlignmentBytes, makePage(7)), file.SyncData(),
 				filesystem.RemoveFile(directory+"/c"), filesystem.SyncDirectory(directory), lock.Close())
 			startAndWait := func(requests []Request) { AwaitReads(filesystem, requests) }
 			closed, err := filesystem.OpenFile(directory + "/a")
@@ -85,7 +85,7 @@ func TestFilesystemContract(t *testing.T) {
 func TestCrashDropsKeepsOrTearsUnsyncedChanges(t *testing.T) {
 	memory := NewMemory()
 	file := openFile(t, memory, "/d/synced")
-	requireNoError(t, file.WriteRange(makePage(1), 0), file.SyncData(), memory.SyncDirectory("/d"), file.WriteRange(makePage(2), 0))
+	requireNoError(t, file.WriteRange(0, makePage(1)), file.SyncData(), memory.SyncDirectory("/d"), file.WriteRange(0, makePage(2)))
 	requireNoError(t, openFile(t, memory, "/d/unsynced").SyncData())
 	killed := memory.Clone()
 	if names, _ := killed.CloneAfterCrash(0, 0).ListDirectory("/d"); !slices.Equal(names, []string{"synced"}) {
@@ -107,15 +107,15 @@ func TestCrashDropsKeepsOrTearsUnsyncedChanges(t *testing.T) {
 func TestInjectedFaults(t *testing.T) {
 	memory := NewMemory()
 	file := openFile(t, memory, "/d/file")
-	requireNoError(t, file.WriteRange(makePage(0), 0))
+	requireNoError(t, file.WriteRange(0, makePage(0)))
 	clone, failedIndex := memory.Clone(), memory.GetOperationCount()
 	memory.SetFaultInjector(func(operation Operation) error {
 		return map[uint64]error{failedIndex: syscall.ENOSPC}[operation.Index]
 	})
-	if err := file.WriteRange(makePage(9), 0); !errors.Is(err, syscall.ENOSPC) {
+	if err := file.WriteRange(0, makePage(9)); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("write returned %v, expected ENOSPC", err)
 	}
-	if err := file.WriteRange(makePage(9), 512); !errors.Is(err, fs.ErrInvalid) {
+	if err := file.WriteRange(512, makePage(9)); !errors.Is(err, fs.ErrInvalid) {
 		t.Fatalf("unaligned write returned %v, expected ErrInvalid", err)
 	}
 	requireNoError(t, memory.FlipBit("/d/file", 5, 2))

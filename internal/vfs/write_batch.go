@@ -1,11 +1,11 @@
 package vfs
 
-// aioCommandWrite is from linux/aio_abi.h.
-const aioCommandWrite = 1
+// aioCommandWriteVector is from linux/aio_abi.h.
+const aioCommandWriteVector = 8
 
 // WriteBatch implements Filesystem.
 func (*OS) WriteBatch(requests []Request) {
-	if !runBatch(requests, aioCommandWrite) {
+	if !runBatch(requests, aioCommandWriteVector) {
 		writeSequentially(requests)
 	}
 }

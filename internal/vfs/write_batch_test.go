@@ -13,7 +13,7 @@ func TestWriteBatch(t *testing.T) {
 			requests := make([]Request, 3*batchDepth)
 			for index := range requests {
 				offset := int64(2*index) * AlignmentBytes
-				requests[index] = Request{Source: openedFile{file}, Buffer: makePage(byte(index + 1)), Offset: offset}
+				requests[index] = Request{Source: openedFile{file}, Data: Vector{makePage(byte(index + 1))}, Offset: offset}
 			}
 			filesystem.WriteBatch(requests)
 			for index, request := range requests {

@@ -20,9 +20,9 @@ const ringEntryCount = 8
 
 // From linux/io_uring.h.
 const (
-	ringOperationWrite    = 23
-	ringFlagAsync         = 1 << 4
-	ringSubmissionsOffset = 0x10000000
+	ringOperationWriteVector = 2
+	ringFlagAsync            = 1 << 4
+	ringSubmissionsOffset    = 0x10000000
 	// ringRequiredFeatures is SINGLE_MMAP and NATIVE_WORKERS, which means Linux 5.12.
 	ringRequiredFeatures = 1<<0 | 1<<9
 )
@@ -68,6 +68,8 @@ type writeRing struct {
 	completions                                    []ringCompletion
 	submissionTail, completionHead, completionTail *atomic.Uint32
 	handler                                        *socketio.Handler
+	// regions has the memory of each slot's last write. It belongs to the handler.
+	regions [ringEntryCount][]unix.Iovec
 
 	// mutex guards slots, which keeps the buffers of the writes in flight alive.
 	mutex sync.Mutex
@@ -177,15 +179,17 @@ func (r *writeRing) encodeSubmission(slotIndex int) ringSubmission {
 	r.mutex.Lock()
 	write := r.slots[slotIndex]
 	r.mutex.Unlock()
+	regions := write.data.appendRegions(r.regions[slotIndex][:0])
+	r.regions[slotIndex] = regions
 	return ringSubmission{
-		operation: ringOperationWrite,
+		operation: ringOperationWriteVector,
 		// Without this flag the write starts on the calling thread, where ext4 can wait for its journal.
 		flags:      ringFlagAsync,
 		writeFlags: unix.RWF_DSYNC,
 		descriptor: int32(getOSFile(write.file).descriptor),
 		offset:     uint64(write.offset),
-		address:    uint64(uintptr(unsafe.Pointer(unsafe.SliceData(write.buffer)))),
-		length:     uint32(len(write.buffer)),
+		address:    getRegionsAddress(regions),
+		length:     uint32(len(regions)),
 		slotIndex:  uint64(slotIndex),
 	}
 }
@@ -203,7 +207,7 @@ func (r *writeRing) reapCompletions() {
 func (w durableWrite) handleResult(result int) {
 	errno := unix.Errno(-result)
 	switch {
-	case result == len(w.buffer):
+	case result == w.data.CountBytes():
 		w.done(nil)
 	case result >= 0, errno == unix.ECANCELED, errno == unix.EINTR, errno == unix.EAGAIN:
 		go w.performBlocking()

@@ -129,7 +129,7 @@ func (d *datalessFilesystem) WriteBatch(requests []vfs.Request) {
 	for index, request := range requests {
 		file, err := request.Source.AcquireFile()
 		if err == nil {
-			err = file.WriteRange(request.Buffer, request.Offset)
+			err = file.WriteRange(request.Offset, request.Data...)
 			request.Source.ReleaseFile()
 		}
 		requests[index].Err = err
@@ -197,21 +197,25 @@ func (f *datalessFile) ReadRange(buffer []byte, offset int64) (err error) {
 	return err
 }
 
-func (f *datalessFile) WriteRange(buffer []byte, offset int64) error {
+func (f *datalessFile) WriteRange(offset int64, buffers ...[]byte) error {
 	if f.filesystem.isKilled.Load() {
 		return errKilled
 	}
+	var blocks [][]byte
+	for _, buffer := range buffers {
+		blocks = slices.AppendSeq(blocks, slices.Chunk(buffer, blockBytes))
+	}
 	// On disk, the summaries would be thousands of sparse files, for which ext4 preallocates space.
 	hasData := offset > 0 && f.startsInMemory()
-	for start := 0; start < len(buffer) && !hasData; start += blockBytes {
-		_, hasData = getDataTag(buffer[start:])
+	for index := 0; index < len(blocks) && !hasData; index++ {
+		_, hasData = getDataTag(blocks[index])
 	}
-	f.saveTags(buffer, int(offset/blockBytes), hasData)
+	f.saveTags(blocks, int(offset/blockBytes), hasData)
 	if hasData {
 		return nil
 	}
 	defer f.needsSync.Store(true)
-	return f.File.WriteRange(buffer, offset)
+	return f.File.WriteRange(offset, buffers...)
 }
 
 func (f *fileContent) startsInMemory() bool {
@@ -220,13 +224,13 @@ func (f *fileContent) startsInMemory() bool {
 	return len(f.tags) > 0 && f.tags[0] == tagInMemory
 }
 
-func (f *fileContent) saveTags(buffer []byte, index int, hasData bool) {
+func (f *fileContent) saveTags(blocks [][]byte, index int, hasData bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if missingCount := index + len(buffer)/blockBytes - len(f.tags); missingCount > 0 {
+	if missingCount := index + len(blocks) - len(f.tags); missingCount > 0 {
 		f.tags = append(f.tags, make([]byte, missingCount)...)
 	}
-	for block := range slices.Chunk(buffer, blockBytes) {
+	for _, block := range blocks {
 		if f.tags[index] == tagInMemory {
 			delete(f.headers, index)
 		}

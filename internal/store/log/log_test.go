@@ -98,3 +98,22 @@ func TestSummaryListsBlocksUnlessItsChecksumDiffers(t *testing.T) {
 		t.Fatal("a summary with another checksum is valid")
 	}
 }
+
+func TestFrameCopiesOnlyMisalignedData(t *testing.T) {
+	writer := Writer{Cursor: Cursor{Segment: writeLog(t, nil).extents[0].Segment}}
+	memory := vfs.AllocateBuffer(4 * codec.BlockSizeBytes)
+	for index := range memory {
+		memory[index] = byte(index % 251)
+	}
+	aligned, misaligned := memory[:codec.BlockSizeBytes], memory[codec.BlockSizeBytes+1:][:2*codec.BlockSizeBytes]
+	references := make([]BlockReference, 3)
+	frame := writer.EncodeCommit(nil, []BlockRun{{Data: misaligned, References: references[:2]}, {Data: aligned, References: references[2:]}})
+	if len(frame) != 3 || !vfs.IsAligned(frame[1]) || !bytes.Equal(frame[1], misaligned) || &frame[2][0] != &aligned[0] {
+		t.Fatalf("the frame has %d buffers, expected a header, an aligned copy of the first run, and the second run itself", len(frame))
+	}
+	for index, reference := range references {
+		if actual, expected := reference.Location.GetOffset(), uint64(index+1)*codec.BlockSizeBytes; actual != expected {
+			t.Errorf("block %d has offset=%d, expected %d", index, actual, expected)
+		}
+	}
+}

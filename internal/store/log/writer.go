@@ -5,6 +5,7 @@ import (
 
 	"github.com/epochvol/epochvol/internal/store/codec"
 	"github.com/epochvol/epochvol/internal/store/segment"
+	"github.com/epochvol/epochvol/internal/vfs"
 )
 
 // Extent says that a segment has been written up to endOffset.
@@ -29,7 +30,10 @@ func (c *Cursor) needsSegment() bool {
 type Writer struct {
 	Cursor
 	Nonce uint64
-	// buffer holds the frames that end at offset and are not yet written.
+	// frames is the framesBytes that end at Offset and are not yet written. It refers to the data of the
+	// runs, and to buffer, which has the headers and the copies of the data that is not aligned.
+	frames          vfs.Vector
+	framesBytes     uint64
 	buffer, summary []byte
 	// segmentSummary is nil unless it covers all frames of the segment.
 	segmentSummary []byte
@@ -39,6 +43,7 @@ type Writer struct {
 // requestBytes. It does not sync. It consumes runs, and returns the segments that it wrote.
 func (w *Writer) WriteFrames(payload []byte, runs []BlockRun, requestBytes int, allocateSegment func() (*segment.Segment, error)) ([]Extent, error) {
 	var extents []Extent
+	w.dropFrames()
 	for endsCommit := false; !endsCommit; {
 		if w.needsSegment() {
 			allocated, err := allocateSegment()
@@ -53,11 +58,11 @@ func (w *Writer) WriteFrames(payload []byte, runs []BlockRun, requestBytes int, 
 		payload, runs = w.bufferFrame(payload, runs, min(getFrameAreaBytes(w.Segment)-w.Offset, maxFrameBytes))
 		endsCommit = len(payload) == 0 && len(runs) == 0
 		endsExtent := endsCommit || w.needsSegment()
-		if endsExtent || len(w.buffer)+maxFrameBytes > MaxWriteBytes {
-			if err := w.Segment.WriteRange(w.buffer, w.Offset-uint64(len(w.buffer)), requestBytes); err != nil {
+		if endsExtent || w.framesBytes+maxFrameBytes > MaxWriteBytes {
+			if err := w.Segment.WriteVector(w.frames, w.Offset-w.framesBytes, requestBytes); err != nil {
 				return nil, err
 			}
-			w.buffer = w.buffer[:0]
+			w.dropFrames()
 		}
 		if w.needsSegment() {
 			extents = append(extents, Extent{w.Segment, w.Offset, w.segmentSummary})
@@ -70,9 +75,9 @@ func (w *Writer) WriteFrames(payload []byte, runs []BlockRun, requestBytes int, 
 }
 
 // EncodeCommit is WriteFrames without I/O: the caller must write frame, which ends at the cursor,
-// before it uses w again. It returns nil and changes nothing unless the commit fits one frame and
-// leaves room in the segment.
-func (w *Writer) EncodeCommit(payload []byte, runs []BlockRun) (frame []byte) {
+// before it uses w again or changes the data of runs. The frame's first buffer is its header. It
+// returns nil and changes nothing unless the commit fits one frame and leaves room in the segment.
+func (w *Writer) EncodeCommit(payload []byte, runs []BlockRun) (frame vfs.Vector) {
 	headerBytes := uint64(FrameFixedBytes + len(payload) + len(runs)*maxSummaryRunBytes)
 	limitBytes := codec.RoundUp(headerBytes, codec.BlockSizeBytes)
 	for _, run := range runs {
@@ -82,15 +87,36 @@ func (w *Writer) EncodeCommit(payload []byte, runs []BlockRun) (frame []byte) {
 	if limitBytes > maxFrameBytes || end.needsSegment() {
 		return nil
 	}
+	w.dropFrames()
 	if payload, runs = w.bufferFrame(payload, runs, limitBytes); len(payload)+len(runs) > 0 {
 		panic(fmt.Sprintf("limitBytes=%d leaves payloadBytes=%d runCount=%d", limitBytes, len(payload), len(runs)))
 	}
-	frame, w.buffer = w.buffer, w.buffer[:0]
 	w.CommitNumber++
-	return frame
+	return w.frames
 }
 
-// bufferFrame appends a frame of at most limitBytes to w.buffer, and returns what did not fit.
+func (w *Writer) dropFrames() {
+	clear(w.frames)
+	w.frames, w.framesBytes, w.buffer = w.frames[:0], 0, w.buffer[:0]
+}
+
+// allocateBytes returns aligned memory that is valid until dropFrames.
+func (w *Writer) allocateBytes(sizeBytes int) []byte {
+	w.buffer = segment.ExtendBuffer(w.buffer, sizeBytes)
+	return w.buffer[len(w.buffer)-sizeBytes:]
+}
+
+// appendData adds whole blocks to w.frames. It copies them only if the disk cannot read them in place.
+func (w *Writer) appendData(data []byte) {
+	if !vfs.IsAligned(data) {
+		data = append(w.allocateBytes(len(data))[:0], data...)
+	}
+	w.frames = append(w.frames, data)
+	w.framesBytes += uint64(len(data))
+	w.Offset += uint64(len(data))
+}
+
+// bufferFrame appends a frame of at most limitBytes to w.frames, and returns what did not fit.
 func (w *Writer) bufferFrame(payload []byte, runs []BlockRun, limitBytes uint64) ([]byte, []BlockRun) {
 	f := Frame{nonce: w.Nonce, frameNumber: w.FrameNumber, commitNumber: w.CommitNumber, summary: w.summary[:0]}
 	f.payload = payload[:min(uint64(len(payload)), limitBytes-FrameFixedBytes)]
@@ -108,22 +134,21 @@ func (w *Writer) bufferFrame(payload []byte, runs []BlockRun, limitBytes uint64)
 		}
 	}
 	f.endsCommit = remainingCount == 0 && len(f.payload) == len(payload)
-	start := len(w.buffer)
-	w.buffer = segment.ExtendBuffer(w.buffer, int(f.GetSizeBytes()))
-	f.encodeHeader(w.buffer[start:])
-	w.Offset += f.getHeaderBytes()
+	header := w.allocateBytes(int(f.getHeaderBytes()))
+	f.encodeHeader(header)
+	w.appendData(header)
 	if w.segmentSummary != nil && f.blockCount > 0 {
 		w.segmentSummary = append(codec.AppendIntegers(w.segmentSummary, w.Offset/codec.BlockSizeBytes, f.blockCount), f.summary...)
 	}
-	for data := w.buffer[start+int(f.getHeaderBytes()):]; len(data) > 0; {
+	for remainingCount := int(f.blockCount); remainingCount > 0; {
 		run := &runs[0]
-		copiedBytes := copy(data, run.Data)
-		count := copiedBytes / codec.BlockSizeBytes
+		count := min(len(run.References), remainingCount)
 		for index := range count {
-			run.References[index].Location = segment.MakeLocation(w.Segment.Number, w.Offset)
-			w.Offset += codec.BlockSizeBytes
+			run.References[index].Location = segment.MakeLocation(w.Segment.Number, w.Offset+uint64(index)*codec.BlockSizeBytes)
 		}
-		data, run.Data, run.References = data[copiedBytes:], run.Data[copiedBytes:], run.References[count:]
+		w.appendData(run.Data[:count*codec.BlockSizeBytes])
+		remainingCount -= count
+		run.Data, run.References = run.Data[count*codec.BlockSizeBytes:], run.References[count:]
 		if run.Block += uint64(count); len(run.Data) == 0 {
 			runs = runs[1:]
 		}

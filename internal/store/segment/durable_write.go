@@ -19,7 +19,7 @@ func (f *File) AcquireDurableWriter() bool {
 }
 
 // StartDurableWrite is vfs.DurableWriter.StartDurableWrite. It requires AcquireDurableWriter.
-func (f *File) StartDurableWrite(buffer []byte, offset uint64, done func(error)) {
-	f.pool.writtenBytes.Add(uint64(len(buffer)))
-	f.file.(vfs.DurableWriter).StartDurableWrite(buffer, int64(offset), done)
+func (f *File) StartDurableWrite(data vfs.Vector, offset uint64, done func(error)) {
+	f.pool.writtenBytes.Add(uint64(data.CountBytes()))
+	f.file.(vfs.DurableWriter).StartDurableWrite(data, int64(offset), done)
 }

@@ -29,18 +29,24 @@ func (f *File) ReadRange(buffer []byte, offset int64) error {
 	return file.ReadRange(buffer, offset)
 }
 
-// WriteRange writes at most requestBytes at a time.
+// WriteRange is WriteVector for one buffer.
 func (f *File) WriteRange(buffer []byte, offset uint64, requestBytes int) error {
+	return f.WriteVector(vfs.Vector{buffer}, offset, requestBytes)
+}
+
+// WriteVector writes at most requestBytes at a time.
+func (f *File) WriteVector(data vfs.Vector, offset uint64, requestBytes int) error {
 	file, err := f.AcquireFile()
 	if err != nil {
 		return err
 	}
 	defer f.ReleaseFile()
 	defer f.recordWrite()
-	for start := 0; start < len(buffer) && err == nil; start += requestBytes {
-		request := buffer[start:min(start+requestBytes, len(buffer))]
-		f.pool.writtenBytes.Add(uint64(len(request)))
-		err = file.WriteRange(request, int64(offset)+int64(start))
+	for ; len(data) > 0 && err == nil; offset += uint64(requestBytes) {
+		var request vfs.Vector
+		request, data = data.SplitAt(requestBytes)
+		f.pool.writtenBytes.Add(uint64(request.CountBytes()))
+		err = file.WriteRange(int64(offset), request...)
 	}
 	return err
 }

@@ -13,8 +13,8 @@ const requestCostBytes = 12 << 10
 func (f *File) WriteBatch(requests []vfs.Request, queueBytes int) error {
 	for len(requests) > 0 {
 		count := 1
-		for costBytes := len(requests[0].Buffer); count < len(requests); count++ {
-			costBytes += requestCostBytes + len(requests[count].Buffer)
+		for costBytes := requests[0].Data.CountBytes(); count < len(requests); count++ {
+			costBytes += requestCostBytes + requests[count].Data.CountBytes()
 			if costBytes > queueBytes {
 				break
 			}
@@ -29,7 +29,7 @@ func (f *File) WriteBatch(requests []vfs.Request, queueBytes int) error {
 
 func (f *File) writeInParallel(requests []vfs.Request, queueBytes int) error {
 	if len(requests) == 1 {
-		return f.WriteRange(requests[0].Buffer, uint64(requests[0].Offset), queueBytes)
+		return f.WriteVector(requests[0].Data, uint64(requests[0].Offset), queueBytes)
 	}
 	if _, err := f.AcquireFile(); err != nil { // No eviction may precede recordWrite.
 		return err
@@ -41,7 +41,7 @@ func (f *File) writeInParallel(requests []vfs.Request, queueBytes int) error {
 		if request.Err != nil {
 			return request.Err
 		}
-		f.pool.writtenBytes.Add(uint64(len(request.Buffer)))
+		f.pool.writtenBytes.Add(uint64(request.Data.CountBytes()))
 	}
 	return nil
 }

@@ -48,7 +48,8 @@ func generateBlocks(target *segment.Segment, random *rand.Rand) (blocks []log.St
 }
 
 func makeData(slot uint32) []byte {
-	return bytes.Repeat(codec.ByteOrder.AppendUint32(nil, slot), codec.BlockSizeBytes/4)
+	data := bytes.Repeat(codec.ByteOrder.AppendUint32(nil, slot), codec.BlockSizeBytes/4)
+	return append(vfs.AllocateBuffer(codec.BlockSizeBytes)[:0], data...)
 }
 
 func TestTableListsKeptAndAddedBlocks(t *testing.T) {
@@ -66,13 +67,12 @@ func TestTableListsKeptAndAddedBlocks(t *testing.T) {
 		}
 	}
 	writer := NewWriter(target, expected, freeSlots)
-	var scratch []byte
 	for index := uint32(1); !writer.IsFull(); index++ {
 		added := blocks[index]
 		added.Location = writer.AddBlock(added.BlockIdentity, makeData(index))
 		expected, expectedData[added.Location] = append(expected, added), index
 		if writer.IsFull() || random.IntN(200) == 0 {
-			requests, table := writer.EncodeWrites(&scratch)
+			requests, table := writer.EncodeWrites()
 			requireNoError(t, target.WriteBatch(requests, segment.BackgroundRequestBytes))
 			target.Table = table
 		}

@@ -1,6 +1,8 @@
 package slot
 
 import (
+	"slices"
+
 	"github.com/epochvol/epochvol/internal/store/codec"
 	"github.com/epochvol/epochvol/internal/store/log"
 	"github.com/epochvol/epochvol/internal/store/segment"
@@ -41,7 +43,7 @@ func NewWriter(target *segment.Segment, keptBlocks []log.StoredBlock, freeSlots 
 // IsFull reports whether AddBlock must not be called again.
 func (w *Writer) IsFull() bool { return len(w.freeSlots)-len(w.blocks) < minFreeCount }
 
-// AddBlock returns the location of the block. data must stay unchanged until EncodeWrites.
+// AddBlock returns the location of the block. data must be aligned, and stay unchanged until it is written.
 func (w *Writer) AddBlock(identity log.BlockIdentity, data []byte) segment.Location {
 	address := GetLocation(w.Segment, w.takeSlot(data))
 	w.addEntry(log.StoredBlock{BlockIdentity: identity, Location: address})
@@ -69,7 +71,7 @@ func (w *Writer) addEntry(block log.StoredBlock) {
 }
 
 func (w *Writer) finishTableBlock() segment.TableReference {
-	data := make([]byte, codec.BlockSizeBytes)
+	data := vfs.AllocateBuffer(codec.BlockSizeBytes)
 	header := codec.AppendIntegers(data[:0], uint64(len(w.references)))
 	for _, reference := range w.references {
 		header = codec.AppendIntegers(header, uint64(reference.Slot), uint64(reference.Checksum))
@@ -85,18 +87,16 @@ func (w *Writer) finishTableBlock() segment.TableReference {
 }
 
 // EncodeWrites follows at least one AddBlock. It returns the writes of those blocks and their entries,
-// and the value for Segment.Table once these and all earlier writes are done. It appends their data to *scratch.
-func (w *Writer) EncodeWrites(scratch *[]byte) ([]vfs.Request, segment.TableReference) {
-	table, usedBytes := w.finishTableBlock(), len(*scratch)
-	*scratch = segment.ExtendBuffer(*scratch, len(w.blocks)*codec.BlockSizeBytes)
-	output := (*scratch)[usedBytes:]
+// and the value for Segment.Table once these and all earlier writes are done.
+func (w *Writer) EncodeWrites() ([]vfs.Request, segment.TableReference) {
+	table := w.finishTableBlock()
+	blocks := vfs.Vector(slices.Clone(w.blocks))
 	var requests []vfs.Request
 	startIndex := 0
-	for index, data := range w.blocks {
-		copy(output[index*codec.BlockSizeBytes:], data)
-		if index+1 == len(w.blocks) || w.freeSlots[index+1] != w.freeSlots[index]+1 {
-			buffer := output[startIndex*codec.BlockSizeBytes : (index+1)*codec.BlockSizeBytes]
-			requests = append(requests, makeRequest(w.Segment, w.freeSlots[startIndex], buffer))
+	for index := range blocks {
+		if index+1 == len(blocks) || w.freeSlots[index+1] != w.freeSlots[index]+1 {
+			offset := int64(w.freeSlots[startIndex]) * codec.BlockSizeBytes
+			requests = append(requests, vfs.Request{Source: w.Segment.File, Data: blocks[startIndex : index+1], Offset: offset})
 			startIndex = index + 1
 		}
 	}
