@@ -61,6 +61,8 @@ type writeJournal struct {
 	newestDiscarded writeRecord
 	// inherited is the argument of Device.InheritWrite. It belongs in no list of this device.
 	inherited writeRecord
+	// observer is nil without WatchJournal.
+	observer JournalObserver
 
 	lostWrites      []LostWrite
 	hasUnlistedLoss bool
@@ -70,9 +72,20 @@ type writeJournal struct {
 
 func (j *writeJournal) recordWrite(request *Request, now time.Time) {
 	j.records = append(j.records, writeRecord{request.Epoch, request.Sequence, request.Offset, uint64(request.Length), now.UnixNano()})
+	if j.observer != nil {
+		j.observer.AddWrite(j.records[len(j.records)-1].describeWrite())
+	}
 	if j.sharedRecordCount.Add(1) > maxSharedRecordCount && len(j.records) > reservedRecordCount {
 		// The oldest write is the one most likely to be confirmed.
 		j.discardOldest(1)
+		j.notifyDiscard()
+	}
+}
+
+// notifyDiscard is not for the records of lost writes, which the observer needs until a report has them.
+func (j *writeJournal) notifyDiscard() {
+	if j.observer != nil {
+		j.observer.KeepNewestWrites(len(j.records))
 	}
 }
 
@@ -82,6 +95,7 @@ func (j *writeJournal) pruneConfirmed(confirmedSequence uint64) {
 		recordCount++
 	}
 	j.discardOldest(recordCount)
+	j.notifyDiscard()
 	if recordCount > len(j.records) {
 		// The copy releases the array that holds the discarded majority.
 		j.records = append([]writeRecord(nil), j.records...)

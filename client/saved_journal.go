@@ -21,6 +21,34 @@ type SavedJournal struct {
 	NewestDiscarded LostWrite `json:"newest_discarded"`
 }
 
+// JournalObserver keeps a copy of SavedJournal.Writes, for a process that can be killed before SaveJournal.
+// The calls are serialized, and must neither block nor call the device.
+type JournalObserver interface {
+	// AddWrite is called before the device acknowledges write.
+	AddWrite(write LostWrite)
+	// KeepNewestWrites discards all but the last writeCount writes.
+	KeepNewestWrites(writeCount int)
+}
+
+// WatchJournal gives observer the device's later writes. The previous observer gets no further call,
+// and observer may be nil.
+func (d *Device) WatchJournal(observer JournalObserver) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.journal.observer = observer
+}
+
+// GetJournalIdentity returns the device's SavedJournal without any write.
+func (d *Device) GetJournalIdentity() SavedJournal {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.identifyJournal()
+}
+
+func (d *Device) identifyJournal() SavedJournal {
+	return SavedJournal{Volume: d.name, VolumeID: d.volumeID, Generation: d.generation, Epoch: d.epoch, ClientID: d.sessionID}
+}
+
 // GetSettledChannel returns a channel that is closed once the device has ended, and each of its
 // acknowledged writes is known to be confirmed or lost.
 func (d *Device) GetSettledChannel() <-chan struct{} { return d.settled }
@@ -30,7 +58,7 @@ func (d *Device) SaveJournal() *SavedJournal {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	j := &d.journal
-	saved := &SavedJournal{Volume: d.name, VolumeID: d.volumeID, Generation: d.generation, Epoch: d.epoch, ClientID: d.sessionID}
+	saved := new(d.identifyJournal())
 	if j.upload != nil && (!isClosed(j.upload.done) || j.upload.err != nil) {
 		saved.Writes = slices.Clone(j.lostWrites)
 	}

@@ -97,10 +97,10 @@ func RunHost(ctx context.Context, opener *Opener, directory string, reportReady 
 		opener: opener, directory: directory, serviceName: serviceName,
 		entries: map[string]*entry{}, reservedNames: map[string]struct{}{},
 	}
-	if err := h.restoreJournals(); err != nil {
+	if h.positionDirectory, err = openPositionDirectory(directory); err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	if h.positionDirectory, err = openPositionDirectory(directory); err != nil {
+	if err := h.restoreJournals(); err != nil {
 		return errors.Join(err, listener.Close())
 	}
 	h.mutex.Lock()

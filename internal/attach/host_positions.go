@@ -45,21 +45,29 @@ func (s *sharedPosition) advancePosition(position client.WritePosition) {
 	}
 }
 
-// mapPositionFile creates the file at path if it does not exist. position is invalid after unmap.
-func mapPositionFile(path string) (position *sharedPosition, unmap func(), err error) {
-	const sizeBytes = int(unsafe.Sizeof(sharedPosition{}))
+// mapSharedFile creates the file at path if it does not exist.
+func mapSharedFile(path string, sizeBytes int) ([]byte, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	defer file.Close()
 	// A store to an unallocated page of a full tmpfs would raise SIGBUS.
 	if err := unix.Fallocate(int(file.Fd()), 0, 0, int64(sizeBytes)); err != nil {
-		return nil, nil, fmt.Errorf("allocate %s: %w", path, err)
+		return nil, fmt.Errorf("allocate %s: %w", path, err)
 	}
 	memory, err := unix.Mmap(int(file.Fd()), 0, sizeBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
-		return nil, nil, fmt.Errorf("map %s: %w", path, err)
+		return nil, fmt.Errorf("map %s: %w", path, err)
+	}
+	return memory, nil
+}
+
+// mapPositionFile creates the file at path if it does not exist. position is invalid after unmap.
+func mapPositionFile(path string) (position *sharedPosition, unmap func(), err error) {
+	memory, err := mapSharedFile(path, int(unsafe.Sizeof(sharedPosition{})))
+	if err != nil {
+		return nil, nil, err
 	}
 	unmap = func() { _ = unix.Munmap(memory) } // This fails only for a range that is not mapped.
 	return (*sharedPosition)(unsafe.Pointer(&memory[0])), unmap, nil
@@ -108,10 +116,14 @@ func (h *Host) mapPosition(name string) (position *sharedPosition, unmap func(),
 	return mapPositionFile(filepath.Join(directory, name))
 }
 
-func (h *Host) removePosition(name string) error {
+func (h *Host) getPositionDirectory() string {
 	h.positionMutex.Lock()
 	defer h.positionMutex.Unlock()
-	return removeIfPresent(filepath.Join(h.positionDirectory, name))
+	return h.positionDirectory
+}
+
+func (h *Host) removePosition(name string) error {
+	return removeIfPresent(filepath.Join(h.getPositionDirectory(), name))
 }
 
 // resetPosition allocates the position of a new attachment. A failed attachment of that name, or a
@@ -129,17 +141,23 @@ func (h *Host) resetPosition(name string) error {
 	return nil
 }
 
-// trackNewestWrite keeps the entry's position file current. The caller must end volume before it
-// calls stopTracking.
+// trackNewestWrite keeps the entry's position file and the volume's journal file current. The caller
+// must end volume before it calls stopTracking.
 func (e *entry) trackNewestWrite(volume *client.Device) (stopTracking func(), err error) {
 	position, unmap, err := e.host.mapPosition(e.Name)
 	if err != nil {
+		return nil, err
+	}
+	stopJournal, err := e.host.trackJournal(volume)
+	if err != nil {
+		unmap()
 		return nil, err
 	}
 	position.advancePosition(volume.GetNewestWrite())
 	volume.WatchWrites(position.advancePosition)
 	return func() {
 		defer unmap()
+		stopJournal()
 		e.host.mutex.Lock()
 		defer e.host.mutex.Unlock()
 		if newest := position.loadPosition(); newest.Sequence != 0 { // The file may have been deleted.
@@ -191,5 +209,5 @@ func (h *Host) saveNewestWrites() error {
 	if err := errors.Join(errors.Join(loadErrors...), h.saveState()); err != nil {
 		return err
 	}
-	return errors.Join(os.RemoveAll(h.positionDirectory), os.Remove(filepath.Join(h.directory, positionLinkName)))
+	return errors.Join(os.RemoveAll(h.getPositionDirectory()), os.Remove(filepath.Join(h.directory, positionLinkName)))
 }

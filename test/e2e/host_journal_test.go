@@ -10,6 +10,14 @@ import (
 )
 
 func TestHostListsWritesThatWereUnconfirmedAtItsRestart(t *testing.T) {
+	testUnconfirmedWritesAtRestart(t, syscall.SIGTERM)
+}
+
+func TestHostListsWritesThatWereUnconfirmedAtItsKill(t *testing.T) {
+	testUnconfirmedWritesAtRestart(t, syscall.SIGKILL)
+}
+
+func testUnconfirmedWritesAtRestart(t *testing.T, signal syscall.Signal) {
 	c := startCluster(t, "--nodes-per-region", "1", "--region-timeout", shortRegionTimeout)
 	c.createVolume("db", "1GiB", "east")
 	c.waitUntilProtected()
@@ -27,7 +35,7 @@ func TestHostListsWritesThatWereUnconfirmedAtItsRestart(t *testing.T) {
 	c.waitForVolume("db", "confirmed writes", func(v *volume) bool { return v.GetConfirmedSequence() > 1 })
 	c.runLocal("partition", "east")
 	c.runLocal("kill", "east")
-	host.stopProcess(syscall.SIGTERM)
+	host.stopProcess(signal)
 	host.startProcess()
 	admin, acknowledgedCount := c.openClient(), <-acknowledgedCounts
 	waitUntil(t, "the report has the lost writes", func() error {
