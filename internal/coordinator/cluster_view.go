@@ -33,9 +33,13 @@ func (v *clusterView) hasReferenceCopy(name string) bool {
 }
 
 // needsMirrorSpace reports whether n should give up the group's retired mirror. In the owner's
-// region the node evicts that copy by itself. Elsewhere only the record can free it.
+// region the node evicts that copy by itself, and only if it is part of the excess. Its status cannot
+// decide that, since it may still count the copy as an owner's. Elsewhere only the record can free it.
 func (v *clusterView) needsMirrorSpace(n *node) bool {
-	if n.region.name == v.edit.record.Owner.Region || !n.isUp(v.now) {
+	if n.region.name == v.edit.record.Owner.Region {
+		return false
+	}
+	if !n.isUp(v.now) {
 		return n.getSettledBytes() > capacity.EvictionLimit.GetBytes(n.status.GetCapacityBytes())
 	}
 	return n.isFullWithMirrorCopies()
