@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +52,7 @@ type Host struct {
 	directory string
 	// serviceName is client.AttachOptions.ServiceName.
 	serviceName string
+	bootID      string
 	// positionDirectory has a position file for each volume. positionMutex guards it, and is locked last.
 	positionMutex     sync.Mutex
 	positionDirectory string
@@ -79,6 +82,10 @@ func RunHost(ctx context.Context, opener *Opener, directory string, reportReady 
 	if err != nil {
 		return err
 	}
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return err
+	}
 	records, err := loadRecords(directory)
 	if err != nil {
 		return err
@@ -94,7 +101,7 @@ func RunHost(ctx context.Context, opener *Opener, directory string, reportReady 
 		return err
 	}
 	h := &Host{
-		opener: opener, directory: directory, serviceName: serviceName,
+		opener: opener, directory: directory, serviceName: serviceName, bootID: strings.TrimSpace(string(bootID)),
 		entries: map[string]*entry{}, reservedNames: map[string]struct{}{},
 	}
 	if h.positionDirectory, err = openPositionDirectory(directory); err != nil {
@@ -109,7 +116,9 @@ func RunHost(ctx context.Context, opener *Opener, directory string, reportReady 
 	}
 	h.mutex.Unlock()
 	reportReady()
+	stopUpdates := h.startBoundUpdates()
 	err = h.serveControl(ctx, listener)
+	stopUpdates()
 	for _, e := range h.entries {
 		e.cancel(nil)
 	}
@@ -189,6 +198,7 @@ func (h *Host) addAttachment(ctx context.Context, request AddRequest) (Status, e
 	added := record{Target: proxy.target, IsShared: request.IsShared, Host: request.Host}
 	if proxy.Device != nil {
 		added.AttachmentID = proxy.Device.GetAttachmentID()
+		added.setPositionBound(proxy.Device, h.bootID)
 	}
 	if added.IsDevice {
 		added.DeviceID = client.GenerateID()

@@ -42,8 +42,10 @@ type record struct {
 	DeviceID uint64 `json:"device_id,omitempty"`
 	// EndedGeneration has lost acknowledged writes, and must not be served again.
 	EndedGeneration uint64 `json:"ended_generation,omitempty"`
-	// NewestWrite is the last write that the host had acknowledged when it last stopped.
+	// NewestWrite is the last write that the host had acknowledged when it last stopped. While the
+	// host serves, it is a bound with unknownSequence, which was saved in the boot BootID.
 	NewestWrite client.WritePosition `json:"newest_write,omitzero"`
+	BootID      string               `json:"boot_id,omitempty"`
 	// Failure is why the attachment has ended permanently, or empty.
 	Failure string `json:"failure,omitempty"`
 	// IsReleasePending means that the attachment has failed, and that the cluster may still list it.

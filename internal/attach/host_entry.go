@@ -24,8 +24,8 @@ const resumeRetryDelay = 2 * time.Second
 var errSameGeneration = errors.New("the volume lost acknowledged writes without a new generation: " +
 	"reboot or remount its clients, and add it again")
 
-// entry keeps one attachment of a Host served. Host.mutex guards the fields that change, and only
-// the entry's goroutine changes them.
+// entry keeps one attachment of a Host served. Host.mutex guards the fields that change. Only the
+// entry's goroutine changes them, except for the position bound while isBoundTracked is set.
 type entry struct {
 	record
 	host   *Host
@@ -35,6 +35,8 @@ type entry struct {
 	proxy *Proxy
 	// lastError is why proxy is nil, or why the last check of device has failed.
 	lastError string
+	// isBoundTracked is set while proxy.Device can acknowledge writes.
+	isBoundTracked bool
 	// device is nil unless the kernel has had one for this entry during this run.
 	device *device.Device
 	// deviceSizeBytes is 0 unless device is connected to proxy.
@@ -131,7 +133,7 @@ func (e *entry) isPermanent(err error) bool {
 		return true
 	}
 	return errors.Is(err, client.ErrFenced) || errors.Is(err, client.ErrHeld) ||
-		errors.Is(err, client.ErrOutcomeUnknown) || errors.Is(err, errSameGeneration) ||
+		errors.Is(err, client.ErrOutcomeUnknown) || errors.Is(err, errSameGeneration) || errors.Is(err, errPositionLost) ||
 		connect.CodeOf(err) == connect.CodeNotFound
 }
 
@@ -150,6 +152,11 @@ func (e *entry) serveProxy(ctx context.Context) error {
 		proxy, err := e.host.opener.OpenProxy(ctx, e.Target, e.getResumeOptions())
 		if err != nil {
 			return err
+		}
+		if newestWrite.Sequence == unknownSequence {
+			if err := refreshEpoch(ctx, proxy); err != nil {
+				return err
+			}
 		}
 		if proxy.Device != nil && proxy.Device.GetGeneration() <= e.EndedGeneration {
 			return errors.Join(errSameGeneration, proxy.Close())

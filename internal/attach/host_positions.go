@@ -18,7 +18,7 @@ import (
 // A client's cache outlives the host's process, so the next run must know each volume's newest
 // acknowledged write. The host stores it before each reply in a mapped file on a tmpfs, which
 // survives SIGKILL and needs no I/O. A stop moves the positions to the state file, which survives
-// a reboot.
+// a reboot. host_position_bounds.go covers the loss of the tmpfs.
 
 const (
 	sharedMemoryDirectory   = "/dev/shm"
@@ -138,6 +138,7 @@ func (h *Host) resetPosition(name string) error {
 	}
 	defer unmap()
 	position.sequence.Store(0)
+	position.generation.Store(0)
 	return nil
 }
 
@@ -153,16 +154,18 @@ func (e *entry) trackNewestWrite(volume *client.Device) (stopTracking func(), er
 		unmap()
 		return nil, err
 	}
-	position.advancePosition(volume.GetNewestWrite())
+	newest := volume.GetNewestWrite()
+	newest.Generation = volume.GetGeneration()
+	position.advancePosition(newest)
 	volume.WatchWrites(position.advancePosition)
+	e.savePositionBound(volume)
 	return func() {
 		defer unmap()
 		stopJournal()
 		e.host.mutex.Lock()
 		defer e.host.mutex.Unlock()
-		if newest := position.loadPosition(); newest.Sequence != 0 { // The file may have been deleted.
-			e.NewestWrite = newest
-		}
+		e.isBoundTracked = false
+		e.NewestWrite, e.BootID = position.loadPosition(), "" // The file may have been deleted.
 	}, nil
 }
 
@@ -173,7 +176,7 @@ func (e *entry) loadNewestWrite() (client.WritePosition, error) {
 		return e.NewestWrite, err
 	}
 	defer unmap()
-	if newest := position.loadPosition(); newest.Sequence != 0 {
+	if newest := position.loadPosition(); newest.Generation != 0 {
 		return newest, nil
 	}
 	return e.NewestWrite, nil
@@ -190,6 +193,9 @@ func (e *entry) checkNewestWrite(proxy *Proxy, newest client.WritePosition) erro
 		defer e.host.mutex.Unlock()
 		e.NewestWrite = client.WritePosition{}
 		return nil
+	}
+	if newest.Sequence == unknownSequence {
+		return e.checkPositionBound(proxy.Device, newest)
 	}
 	if proxy.Device.InheritWrite(newest) != nil {
 		return errSameGeneration

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
 )
@@ -89,10 +88,7 @@ func restartAfterFork(t *testing.T, forkSequence uint64, isKilled bool) string {
 	f.endRun(stopHost, isKilled)
 	stopHost, _ = f.startHost() // A run without a write must keep the position.
 	f.endRun(stopHost, isKilled)
-	f.owner.controller.EditVolume("db", func(volume *epochvolv1.Volume) {
-		volume.Forks = []*epochvolv1.Fork{{Epoch: 2, Sequence: forkSequence, IsLossless: true}}
-	})
-	f.owner.moveVolume()
+	f.startEpoch(2, forkSequence)
 	_, failure := f.startHost()
 	return failure
 }
