@@ -32,7 +32,7 @@ func newControllerCommand(logger *slog.Logger) *cobra.Command {
 		}
 		defer cluster.Close()
 		server := csi.NewServer(logger)
-		controller := csi.NewController(cluster, getClaimGroup)
+		controller := csi.NewController(cluster, getClaimGroup, listVolumeAttributes)
 		spec.RegisterControllerServer(server, controller)
 		go controller.DeleteAbandonedRestores(command.Context(), logger)
 		return serveSockets(command.Context(), server, *socketPath)
@@ -66,4 +66,21 @@ func getClaimGroup(ctx context.Context, namespace, name string) (string, error) 
 		return "", err
 	}
 	return claim.Annotations[csi.GroupAnnotation], nil
+}
+
+func listVolumeAttributes(ctx context.Context, handle string) (attributes []map[string]string, _ error) {
+	api, err := getClaimClient()
+	if err != nil {
+		return nil, err
+	}
+	volumes, err := api.CoreV1().PersistentVolumes().List(ctx, metav1.ListOptions{})
+	if err != nil {
+		return nil, err
+	}
+	for _, volume := range volumes.Items {
+		if source := volume.Spec.CSI; source != nil && source.Driver == csi.DriverName && source.VolumeHandle == handle {
+			attributes = append(attributes, source.VolumeAttributes)
+		}
+	}
+	return attributes, nil
 }

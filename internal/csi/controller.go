@@ -33,15 +33,19 @@ type GetClaimGroupFunc func(ctx context.Context, namespace, name string) (string
 // attachment belongs to the process that serves it.
 type Controller struct {
 	spec.UnimplementedControllerServer
-	cluster       *client.Client
-	getClaimGroup GetClaimGroupFunc
-	restores      singleflight.Group
-	copyChunks    *semaphore.Weighted
+	cluster        *client.Client
+	getClaimGroup  GetClaimGroupFunc
+	listAttributes ListAttributesFunc
+	restores       singleflight.Group
+	copyChunks     *semaphore.Weighted
 }
 
 // NewController requires that cluster has an administrator's certificate.
-func NewController(cluster *client.Client, getClaimGroup GetClaimGroupFunc) *Controller {
-	return &Controller{cluster: cluster, getClaimGroup: getClaimGroup, copyChunks: semaphore.NewWeighted(maxCopyChunkCount)}
+func NewController(cluster *client.Client, getClaimGroup GetClaimGroupFunc, listAttributes ListAttributesFunc) *Controller {
+	return &Controller{
+		cluster: cluster, getClaimGroup: getClaimGroup, listAttributes: listAttributes,
+		copyChunks: semaphore.NewWeighted(maxCopyChunkCount),
+	}
 }
 
 func (*Controller) ControllerGetCapabilities(

@@ -66,10 +66,8 @@ func (c *Controller) createFromSource(
 		return status.Errorf(codes.InvalidArgument, "source %s has the tenant %q, and the StorageClass has %q",
 			handle, source.Tenant, creation.Tenant)
 	}
-	if isEncryptedClass(source.CreationParameters) && !isEncryptedClass(creation.CreationParameters) {
-		// A node cannot tell the ciphertext of a raw block volume from the data of its pod.
-		return status.Errorf(codes.InvalidArgument, "source %s is encrypted, and the StorageClass lacks %s=%s",
-			handle, encryptionParameter, encryptionLUKS)
+	if err := c.checkSourceEncryption(ctx, request, source, snapshot); err != nil {
+		return err
 	}
 	// A volume can be larger than its claim's request, which is all that Kubernetes compares.
 	sourceBytes := cmp.Or(snapshot.GetSizeBytes(), source.SizeBytes)

@@ -51,7 +51,7 @@ func getOrdersGroup(context.Context, string, string) (string, error) { return "o
 
 func TestCSIClonesClaimsAndSnapshots(t *testing.T) {
 	c, ctx := startCluster(t), t.Context()
-	controller := csi.NewController(c.openClient(), getOrdersGroup)
+	controller := csi.NewController(c.openClient(), getOrdersGroup, listNoAttributes)
 	createVolume := func(request *spec.CreateVolumeRequest) *spec.Volume {
 		t.Helper()
 		response, err := controller.CreateVolume(ctx, request)
@@ -143,7 +143,7 @@ func TestCSIMountsLargerCloneBesideItsSource(t *testing.T) {
 	h.RunScript("epochvol-csi node --node-name a --socket /run/node.sock --registration-socket /run/registry.sock " +
 		"2>/dev/console &")
 	h.waitForSuccess("[ -S /run/node.sock ]")
-	controller := csi.NewController(c.openClient(), nil)
+	controller := csi.NewController(c.openClient(), nil, listNoAttributes)
 	mountClaim := func(name string, sizeBytes int64, source *spec.VolumeContentSource) string {
 		response, err := controller.CreateVolume(t.Context(), createClaimRequest(name, sizeBytes, source, "encryption=luks"))
 		requireSuccess(t, err)

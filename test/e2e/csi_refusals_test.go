@@ -23,7 +23,7 @@ func expectCreationCode(t *testing.T, controller *csi.Controller, request *spec.
 func TestCSIRefusesOtherParametersAndSharedSnapshot(t *testing.T) {
 	const sizeBytes, encryption = 32 * mebibyte, "encryption=luks"
 	c := startCluster(t)
-	controller := csi.NewController(c.openClient(), getOrdersGroup)
+	controller := csi.NewController(c.openClient(), getOrdersGroup, listNoAttributes)
 
 	t.Log("A repeated call needs the parameters of the first.")
 	for _, step := range []struct{ name, parameter string }{
@@ -48,7 +48,7 @@ func TestCSIRefusesOtherParametersAndSharedSnapshot(t *testing.T) {
 		expectCreationCode(t, controller, createClaimRequest(name, sizeBytes, nil, inOrdersGroup...), codes.OK)
 	}
 	withoutClaims := csi.NewController(c.openClient(),
-		func(context.Context, string, string) (string, error) { return "", csi.ErrClaimDeleted })
+		func(context.Context, string, string) (string, error) { return "", csi.ErrClaimDeleted }, listNoAttributes)
 	expectCreationCode(t, withoutClaims, createClaimRequest("data", sizeBytes, nil, inOrdersGroup...), codes.OK)
 	expectCreationCode(t, withoutClaims, createClaimRequest("late", sizeBytes, nil, inOrdersGroup...), codes.NotFound)
 
@@ -69,7 +69,7 @@ func TestCSIRefusesOtherParametersAndSharedSnapshot(t *testing.T) {
 func TestCSIRestoresNoLaterSnapshotOfSameName(t *testing.T) {
 	c, ctx := startCluster(t), t.Context()
 	admin := c.openClient()
-	controller := csi.NewController(admin, getOrdersGroup)
+	controller := csi.NewController(admin, getOrdersGroup, listNoAttributes)
 	c.createVolume("source", "16MiB", "west", "--standby", "north")
 	c.createVolume("sibling", "16MiB", "east", "--group", "shop.orders")
 	c.waitUntilProtected()

@@ -85,7 +85,7 @@ func TestPartialVolumeIsUnusable(t *testing.T) {
 func TestCSIDeletesRestoreOfDeletedSnapshot(t *testing.T) {
 	c, ctx := startCluster(t), t.Context()
 	admin := c.openClient()
-	controller := csi.NewController(admin, getOrdersGroup)
+	controller := csi.NewController(admin, getOrdersGroup, listNoAttributes)
 	c.createVolume("data", "64MiB", "east", "--group", "shop.orders") // Only a claim that joins a group is copied.
 	device, err := admin.OpenDevice(ctx, "data")
 	requireSuccess(t, err)

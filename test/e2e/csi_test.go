@@ -66,7 +66,7 @@ func TestCSIKeepsAndRestoresSnapshot(t *testing.T) {
 	prerequisites.RequirePrograms(t, "qemu-io")
 	c, ctx := startCluster(t), t.Context()
 	getClaimGroup := func(context.Context, string, string) (string, error) { return "orders", nil }
-	controller := csi.NewController(c.openClient(), getClaimGroup)
+	controller := csi.NewController(c.openClient(), getClaimGroup, listNoAttributes)
 	var source *spec.VolumeContentSource
 	createVolume := func(name string) string {
 		response, err := controller.CreateVolume(ctx, &spec.CreateVolumeRequest{
