@@ -177,7 +177,19 @@ func (d *Device) isSilent(timeout time.Duration) bool {
 	if (mayBeLimited || d.connection.HasRecentTraffic(timeout)) && d.connection.IsServerReachable(timeout) {
 		return false
 	}
-	return min(d.getOldestRequestAge(time.Now()), time.Since(d.lastReplyTime)) >= timeout
+	return d.measureStall() >= timeout
+}
+
+// GetStallDuration returns for how long a request has been pending without a reply to any request.
+func (d *Device) GetStallDuration() time.Duration {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.measureStall()
+}
+
+// measureStall requires d.mutex.
+func (d *Device) measureStall() time.Duration {
+	return min(d.getOldestRequestAge(time.Now()), time.Since(d.lastReplyTime))
 }
 
 // getOldestRequestAge requires d.mutex.

@@ -19,6 +19,7 @@ import (
 const (
 	addPath        = "/v1/add"
 	disconnectPath = "/v1/disconnect"
+	endStalledPath = "/v1/end-stalled-devices"
 	hasDataPath    = "/v1/has-data"
 	listPath       = "/v1/list"
 	removePath     = "/v1/remove"
@@ -64,6 +65,7 @@ func (h *Host) serveControl(ctx context.Context, listener net.Listener) error {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+addPath, createHandler(h.addAttachment))
 	mux.Handle("POST "+disconnectPath, createHandler(h.disconnectClients))
+	mux.Handle("POST "+endStalledPath, createHandler(h.endStalledDevices))
 	mux.Handle("POST "+hasDataPath, createHandler(h.hasData))
 	mux.Handle("POST "+listPath, createHandler(h.listAttachments))
 	mux.Handle("POST "+removePath, createHandler(h.removeAttachment))

@@ -26,27 +26,29 @@ const (
 )
 
 func newAttachmentShutdownCommands() []*cobra.Command {
-	createCommand := func(name, description string, endDevices func(context.Context, map[uint64]*device.Device) error) *cobra.Command {
-		return &cobra.Command{
-			Use: name, Short: description, Hidden: true, Args: requireArguments(0),
-			RunE: func(command *cobra.Command, _ []string) error {
-				devices, err := device.ListDevices()
-				if err != nil || len(devices) == 0 {
-					return err
-				}
-				// The exit status is 0 only for the state "running".
-				state, _ := exec.CommandContext(command.Context(), "systemctl", "is-system-running").Output()
-				if strings.TrimSpace(string(state)) != "stopping" {
-					return nil
-				}
-				return endDevices(command.Context(), devices)
-			},
-		}
-	}
 	return []*cobra.Command{
-		createCommand("unmount-at-shutdown", "Unmount the filesystems of all devices, if the machine shuts down", unmountDevices),
-		createCommand("disconnect-at-shutdown", "Fail the I/O of all devices, if the machine shuts down", disconnectDevices),
-		newStopOrderCommand(),
+		newShutdownCommand("unmount-at-shutdown", "Unmount the filesystems of all devices, if the machine shuts down", unmountDevices),
+		newShutdownCommand("disconnect-at-shutdown", "Fail the I/O of all devices, if the machine shuts down", disconnectDevices),
+		newStopOrderCommand(), newWatchdogCommand(),
+	}
+}
+
+// newShutdownCommand calls endDevices only if the machine has devices, and shuts down.
+func newShutdownCommand(name, description string, endDevices func(context.Context, map[uint64]*device.Device) error) *cobra.Command {
+	return &cobra.Command{
+		Use: name, Short: description, Hidden: true, Args: requireArguments(0),
+		RunE: func(command *cobra.Command, _ []string) error {
+			devices, err := device.ListDevices()
+			if err != nil || len(devices) == 0 {
+				return err
+			}
+			// The exit status is 0 only for the state "running".
+			state, _ := exec.CommandContext(command.Context(), "systemctl", "is-system-running").Output()
+			if strings.TrimSpace(string(state)) != "stopping" {
+				return nil
+			}
+			return endDevices(command.Context(), devices)
+		},
 	}
 }
 
@@ -82,17 +84,25 @@ func waitForOtherStopJobs(ctx context.Context) error {
 		}
 		runningCount := 0
 		for line := range strings.Lines(jobs) {
-			if strings.HasSuffix(strings.TrimSpace(line), " running") {
+			// The columns are the job's number, its unit, its type and its state.
+			if fields := strings.Fields(line); len(fields) == 4 && fields[3] == "running" && !isShutdownUnit(fields[1]) {
 				runningCount++
 			}
 		}
-		if runningCount <= 1 { // This command is part of one.
+		if runningCount == 0 {
 			return nil
 		}
 		if !clock.SleepFor(ctx, stopJobPollInterval) {
-			return fmt.Errorf("%d other jobs still run after %s", runningCount-1, stopJobTimeout)
+			return fmt.Errorf("%d other jobs still run after %s", runningCount, stopJobTimeout)
 		}
 	}
+}
+
+// isShutdownUnit selects the units that run these commands, and must not wait for each other.
+// The Kubernetes driver starts epochvol-shutdown.service.
+func isShutdownUnit(unitName string) bool {
+	return unitName == attachmentUnitName || strings.HasPrefix(unitName, "epochvol-shutdown") ||
+		strings.HasPrefix(unitName, stopOrderUnitPrefix)
 }
 
 // unmountDevice covers the device's partitions, and the devices above them.

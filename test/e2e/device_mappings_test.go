@@ -91,7 +91,8 @@ func TestRebootWritesDirtyPagesOfPlainMounts(t *testing.T) {
 		mount /dev/mapper/plaintext /srv/encrypted; cat /srv/encrypted/file`, "0\nunsynced")
 }
 
-// The units are the package's, with another ExecStart. The node "remote" has its data on a mount with _netdev.
+// The units are the package's, with another ExecStart. The node "remote" has its data on a mount with _netdev,
+// and the node "local" has started before the attachments. Each notes its stop, and the device's mounts.
 func TestRebootStopsAttachmentsBeforeNodeAndController(t *testing.T) {
 	const unitNames = "epochvol-node@local epochvol-controller@quorum epochvol-node@remote"
 	files := map[string]guest.File{}
@@ -100,16 +101,22 @@ func TestRebootStopsAttachmentsBeforeNodeAndController(t *testing.T) {
 		requireSuccess(t, err)
 		files["/usr/lib/systemd/system/"+name] = guest.File{Content: content, Mode: 0o644}
 		files["/etc/systemd/system/"+name+".d/test.conf"] = guest.File{Mode: 0o644, Content: []byte(
-			"[Service]\nExecStart=\nExecStart=/bin/sleep infinity\nExecStop=+/bin/sh -c 'echo %i >>/var/lib/epochvol/stops'\n")}
+			"[Service]\nExecStart=\nExecStart=/bin/sleep infinity\n" +
+				"ExecStop=+/bin/sh -c 'echo %i $(grep -c /dev/nbd /proc/1/mounts) >>/var/lib/epochvol/stops'\n")}
 	}
 	files["/etc/systemd/system/epochvol-attach.service.d/test.conf"] = guest.File{Mode: 0o644, Content: []byte(
 		"[Service]\nReadWritePaths=-/var/lib/epochvol\nExecStopPost=+/bin/sh -c 'sleep 3; echo attach >>/var/lib/epochvol/stops'\n")}
-	h := startCluster(t, "--nodes-per-region", "1").startGuestHostWithFiles(guest.Linux61, files)
+	c := startCluster(t, "--nodes-per-region", "1")
+	c.createVolume("db", "64MiB", "east")
+	h := c.startGuestHostWithFiles(guest.Linux61, files)
+	h.RunScript("systemctl stop epochvol-attach " + watchdogUnitName + "; systemctl start epochvol-node@local")
+	h.controlService("start")
 	h.RunScript(`echo 'disk /var/lib/epochvol/remote tmpfs _netdev' >/etc/fstab
 		systemctl enable epochvol-attach ` + unitNames + `; systemctl start ` + unitNames + `
-		while systemctl list-jobs | grep -q stop-order; do sleep 0.2; done`)
+		device=$(epochvol attachment add db --device); mkfs.ext4 -q $device; mount $device /mnt
+		until [ "$(systemctl list-units --no-legend --state active 'stop-order-*' | wc -l)" = 3 ]; do sleep 0.2; done`)
 	h.RebootSystem()
-	h.expectOutput("head -n 2 /var/lib/epochvol/stops; tail -n +3 /var/lib/epochvol/stops | sort", "remote\nattach\nlocal\nquorum")
+	h.expectOutput("head -n 2 /var/lib/epochvol/stops; tail -n +3 /var/lib/epochvol/stops | sort", "remote 0\nattach\nlocal 0\nquorum 0")
 	h.RunScript("systemctl is-system-running --wait || true")
 	h.expectOutput("systemctl is-active epochvol-attach "+unitNames+" | uniq", "active")
 	h.expectOutput("journalctl --boot | grep 'ordering cycle' || true", "")

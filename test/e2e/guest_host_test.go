@@ -16,6 +16,8 @@ import (
 	"github.com/epochvol/epochvol/test/guest"
 )
 
+const watchdogUnitName = "epochvol-shutdown-watchdog.service"
+
 var guestKernel = flag.String("guest-kernel", "", "Debian `metapackage` that replaces the kernel of every guest")
 
 // buildStaticBinary builds the program as scripts/package does.
@@ -58,6 +60,7 @@ func (c *testCluster) startGuestHostWithFiles(
 		"/usr/lib/sysusers.d/epochvol.conf":               readFile("../../packaging/systemd/sysusers.conf", 0o644),
 		"/usr/lib/udev/rules.d/60-epochvol.rules":         readFile("../../packaging/udev/60-epochvol.rules", 0o644),
 	}
+	files["/usr/lib/systemd/system/"+watchdogUnitName] = readFile("../../packaging/systemd/"+watchdogUnitName, 0o644)
 	maps.Copy(files, addedFiles)
 	options := guest.Options{Kernel: cmp.Or(*guestKernel, kernel), MemoryMiB: 512, Packages: packages, Files: files}
 	h := &guestHost{guest.StartGuest(c.t, options), c.t}
