@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,9 +19,17 @@ const (
 	rewriterProgramName = "epochvol-rewrite-attribute"
 )
 
+// childCgroupVariable names the directory of a control group for the children. A container's runtime
+// starts no successor while a process remains in the container's own group.
+const childCgroupVariable = "EPOCHVOL_CHILD_CGROUP"
+
 func init() {
-	if len(os.Args) != 2 {
+	if len(os.Args) != 2 || os.Args[0] != openerProgramName && os.Args[0] != rewriterProgramName {
 		return
+	}
+	if directory := os.Getenv(childCgroupVariable); directory != "" {
+		// 0 is the writing process. The operation must proceed after an error, as with cgroup v1.
+		_ = os.WriteFile(filepath.Join(directory, "cgroup.procs"), []byte("0"), 0)
 	}
 	var err error
 	switch path := os.Args[1]; os.Args[0] {
@@ -31,8 +40,6 @@ func init() {
 		if value, err = os.ReadFile(path); err == nil {
 			err = os.WriteFile(path, value, 0)
 		}
-	default:
-		return
 	}
 	errno, _ := errors.AsType[unix.Errno](err)
 	os.Exit(int(errno))

@@ -40,7 +40,10 @@ spec:
           image: localhost/epochvol-csi
           imagePullPolicy: IfNotPresent
           command: [epochvol, attachment, serve, --config=/etc/epochvol/cluster.yaml]
-          env: [{name: EPOCHVOL_ATTACHMENT_DIR, value: /state/attachments}]
+          env:
+            - {name: EPOCHVOL_ATTACHMENT_DIR, value: /state/attachments}
+            # A child can wait for the next container, whose start waits for this one's control group to be empty.
+            - {name: EPOCHVOL_CHILD_CGROUP, value: /proc/1/root/sys/fs/cgroup}
           securityContext: {privileged: true}
           resources: {requests: {cpu: 200m, memory: 128Mi}}
           lifecycle: {postStart: {exec: {command: [epochvol-csi, start-shutdown-unit]}}}
