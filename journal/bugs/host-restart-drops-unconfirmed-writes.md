@@ -8,6 +8,6 @@
 
 **Fix.** The host follows every ended device until its writes are confirmed or reported (`attach/host_journals.go`). It saves the rest when it stops, and the next run restores them as closed devices. They keep their client IDs, so a repeated upload adds nothing.
 
-**Limit.** A killed host and a stopped `attach` still lose their records. Saving each one would put a disk write before each acknowledgement. The report then stays `open` until the old owner returns.
+**Limit.** A stopped `attach` still loses its records. [A killed host](killed-host-loses-unconfirmed-writes.md) did too. The report then stays `open` until the old owner returns.
 
 **Test.** `TestHostListsWritesThatWereUnconfirmedAtItsRestart` runs real processes. Its first form, with one lost write, failed without the fix. It now writes continuously, so that no write has to fall into the partition's first second.

@@ -26,5 +26,5 @@ Nothing outside the process can send a reply on a Unix socket, so closing that g
 
 **Tests.** `TestKernelDeviceSurvivesKillDuringResize`, `TestChangeOfSizeWaitsOnlyForWithheldReply`, `TestKernelDeviceKeepsItsSizeAfterItsConnectionHasClosed` and `TestDisconnectionLeavesKernelDeviceConnected`.
 
-**Open in Kubernetes.** An independent test killed the server during the drain, under containerd 1.6.20. The child stayed in the container's cgroup, so the runtime started no successor, and every volume of the node stopped.
-It showed in one run, and the repetitions timed out on a busy machine. Moving the children out of that cgroup before their system call has not been tried.
+**In Kubernetes.** An independent test killed the server during the drain, under containerd 1.6.20. The child stayed in the container's cgroup, so the runtime started no successor, and every volume of the node stopped.
+Each child now moves to the cgroup that `EPOCHVOL_CHILD_CGROUP` names, before its system call. The manifest names the node's root, which only cgroup v2 has at that path.

@@ -7,9 +7,8 @@
 **Cause.** The units of nodes and controllers had no order with `epochvol-attach.service`.
 
 **Fix.** Each start of such a unit creates a transient unit that follows it and precedes the attachments. [The options](../host-destructive-steps.md#the-order-of-a-shutdown).
-A process whose data directory is on a mount with `_netdev` gets no order, so it still has the bug.
-So does one that has run since before the machine's first start of `epochvol-attach`: a machine without that unit's state directory skips the command, which delayed `setup` by minutes in an emulated guest with eight nodes.
-That unit could run the command too, for the processes that already run. This was not tried.
+For a process whose data directory is on a mount with `_netdev`, that order would be a cycle, so the transient unit unmounts the devices itself.
+A machine without attachments skips the command, which delayed `setup` by minutes in an emulated guest with eight nodes. The watchdog's unit runs it for the processes that have started earlier.
 
 **Cost.** On a machine with attachments, each start runs up to four commands of systemd. At a shutdown, a node's handovers begin only after the attachments have stopped.
 

@@ -12,5 +12,10 @@
 
 **Test.** `TestRestartedNodeEvictsOnlyItsExcess`, `TestMirrorKeepsItsCopyAtAnyFillWithoutAProvenOwner` and `TestGrowthIsRefusedAtOnceBesideACopyThatMustStay` fail without the fix. They replace `TestCopyOfSilentOwnerIsEvictedBeforeWritesNeedItsSpace`, which required the bug. `TestPausedCatchUpIsNotReportedAsAnEviction` covers the last cause.
 
-**Open remainder.** The script that restarts nodes under overwrites during an outage passed once after the fix. On 57a51aab it failed once, passed twice, and was stopped twice before its end.
-It fails if a node is below 80% six seconds after its start. The failed run's fills were not kept, and the cause is not traced. The script in which a dead owner's last copy was dropped passes.
+## The controller dropped them too
+
+The script still failed in one run of three. A node was killed at 88.6%, and started at 76.9%, although its log had no eviction.
+
+The first guess was the node's own estimate of its excess. But 10 of its volumes had moved to their mirrors, and their copies were missing. The controller freed each retired mirror on a node whose other data exceeded 87%, and the node's last status still counted those copies as an owner's data.
+
+The controller now frees no copy for space in the owner's region. The node does that, from present sizes, and stops at its excess. `TestFullOwnerKeepsItsCopyAfterTakeover` fails without the fix.

@@ -1,11 +1,22 @@
-# A shutdown hangs while the cluster is silent (open)
+# A shutdown hung while the cluster was silent, or the host was stopped
 
 **Found by** an independent test of the fixes of hosts.
 
 **How it showed.** With the manual's `crypttab` and `fstab` lines and a paused cluster, the unmount timed out after 270 s, and the machine still ran after 540 s.
+An unmount also waited without end if `epochvol-attach` had been stopped earlier.
 
-**Cause.** `systemd-cryptsetup@` has no stop timeout, and stops before `epochvol-attach`, whose last command would fail the device's I/O.
+**Cause.** Only the stop of `epochvol-attach` failed the devices' I/O. `systemd-cryptsetup@` precedes that stop and has no timeout, and a stopped unit has no stop.
 
-**No fix was tried.** It needs a timer that starts with the shutdown and has no order with the mounts, such as a second unit that disconnects the devices once a sync has taken 3 minutes.
+**Fix.** `epochvol-shutdown-watchdog.service` has no order with those units, so its stop begins with the shutdown. It starts a stopped host again, and queues its stop.
+After 3 minutes it makes the host end each device that has had no reply for that long.
 
-**No test**, since the hang differs from a slow shutdown only after 5 minutes.
+| Rejected option | Reason |
+|---|---|
+| One timer for the whole shutdown | A guest may take longer to stop, on a healthy device |
+| Detect the stall in the kernel's counters | They need not include a flush, or a request that waits for a socket |
+| Disconnect from outside | The host takes that for a permanent failure, and releases the volume, so the next boot would lack the device |
+| Kill the host first | That stalls the healthy devices too |
+
+**Cost.** One more unit. The stop of the machine's nodes begins up to 0.5 s later.
+
+**Test.** `TestShutdownOutlastsStoppedHostAndStalledDevice`, with a timeout of 5 s.
