@@ -96,6 +96,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Exclusive attachments](exclusive-attachments.md)
 - [One process for a host's attachments](host-attachments.md)
 - [A block device of the kernel](kernel-device.md)
+- [What a host knows after a kill or a crash](host-state-after-a-crash.md)
 - [Formats, mappings and links on a host](host-destructive-steps.md)
 - [The Kubernetes driver](kubernetes-driver.md)
 - [Pods follow their volumes](pod-recovery.md)

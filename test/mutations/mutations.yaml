@@ -3254,6 +3254,37 @@
     - file: internal/attach/host_positions.go
       old: "volume.WatchWrites(position.advancePosition)"
       new: "volume.WatchWrites(nil)"
+- name: host-stores-no-unconfirmed-write
+  rule: A host stores each unconfirmed write's record before its reply
+  package: ./test/e2e
+  test: TestHostListsWritesThatWereUnconfirmedAtItsKill
+  edits:
+    - file: internal/attach/host_journals.go
+      old: "device.WatchJournal(file)"
+      new: "device.WatchJournal(nil)"
+- name: host-ignores-position-bound
+  rule: A host without a position serves no later epoch to a client that may have survived
+  package: ./internal/attach
+  test: TestHostWithoutPositionRefusesLaterEpoch
+  edits:
+    - file: internal/attach/host_position_bounds.go
+      old: "present.Epoch > bound.Epoch"
+      new: "false"
+- name: unrecorded-encryption-is-cloned
+  rule: The raw clone of an encrypted source needs an encrypted class, although the source's class is unknown
+  package: ./test/e2e
+  test: TestCSIRefusesRawCloneOfUnrecordedEncryption
+  edits:
+    - file: internal/csi/source_encryption.go
+      old: " && isRaw {"
+      new: " && isRaw && false {"
+- name: controller-frees-local-copy
+  rule: Only its node frees a copy in the owner's region for space
+  test: TestFullOwnerKeepsItsCopyAfterTakeover
+  edits:
+    - file: internal/coordinator/cluster_view.go
+      old: "if n.region.name == v.edit.record.Owner.Region {"
+      new: "if false {"
 - name: attachment-skips-drain
   rule: An exclusive attachment waits for the writes before a direct client's DISC
   package: ./test/e2e
