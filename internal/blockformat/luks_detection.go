@@ -17,7 +17,7 @@ const (
 // written. Those have a smaller area for key slots than cryptsetup's default, also after a change of the key.
 func HasOwnLUKSHeader(volume io.ReaderAt) (bool, error) {
 	header := make([]byte, luksMetadataBytes)
-	if _, err := volume.ReadAt(header, 0); err != nil && err != io.EOF { //nolint:errorlint // io.ReaderAt returns io.EOF itself.
+	if _, err := volume.ReadAt(header, 0); err != nil && err != io.EOF {
 		return false, err
 	}
 	var metadata struct {
