@@ -4736,9 +4736,9 @@
   package: ./test/e2e
   test: TestCSIRefusesOtherParametersAndSharedSnapshot
   edits:
-    - file: internal/csi/sources.go
-      old: "if isEncryptedClass(source.CreationParameters) &&"
-      new: "if false &&"
+    - file: internal/csi/source_encryption.go
+      old: "isEncrypted := isEncryptedClass(source.CreationParameters)"
+      new: "isEncrypted := false"
 - name: csi-deletes-shared-snapshot
   rule: DeleteSnapshot keeps a snapshot that has another handle
   package: ./test/e2e
