@@ -92,7 +92,7 @@ func (c *Coordinator) startPass(now time.Duration) *planPass {
 	observer := placementObserver{coordinator: c, now: now}
 	pass := &planPass{pendingReplicaCounts: map[*region]int{}}
 	pass.departures = c.fleet.SelectDepartures(now, observer)
-	pass.hotGroups = c.fleet.SelectHotGroups(now, observer)
+	pass.hotGroups = c.selectHotGroups(now)
 	for id := range pass.departures {
 		c.activateGroup(c.groups[id])
 	}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/epochvol/epochvol/internal/coordinator/placement"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -16,6 +17,18 @@ func isLeaving(record *wire.GroupRecord, n *node) bool {
 		return false // Only a standby or a mirror is compared, and the drain waits for that comparison.
 	}
 	return n.record.IsDraining || record.VacatedNode == n.record.Name
+}
+
+// selectHotGroups returns the IDs of the groups that go to their mirrors for load, and logs why.
+func (c *Coordinator) selectHotGroups(now time.Duration) map[uint64]bool {
+	selected, reliefs := c.fleet.SelectHotGroups(now, placementObserver{coordinator: c, now: now})
+	for _, relief := range reliefs {
+		c.logger.Warn("a node is overloaded, and hands over what its peers can carry",
+			"node", relief.Node, "symptom", relief.Symptom, "group_count", relief.GroupCount,
+			"load_share", relief.LoadShare, "next_load_share", relief.NextLoadShare,
+			"delay_seconds", relief.Delay.Seconds(), "usual_delay_seconds", relief.UsualDelay.Seconds())
+	}
+	return selected
 }
 
 // planVacating makes the group vacate selected, if that is not nil. It ends the vacating once

@@ -112,8 +112,10 @@ func (l *modelLoop) runFor(duration time.Duration) {
 }
 
 type modelVolume struct {
-	load      placement.Load
-	readBytes uint64
+	load placement.Load
+	// addedLogBytes were written in addition to the constant rate of load.
+	readBytes, addedLogBytes uint64
+	isMovedForLoad           bool
 	// pauseTime is when the owner was sealed, or 0 once the next owner has its record.
 	pauseTime, serveTime time.Duration
 	epoch, sealedEpoch   uint64
@@ -143,6 +145,7 @@ type modelNode struct {
 	// downTime is 0 while the node runs.
 	downTime     time.Duration
 	healthSample *wire.HealthSample
+	sealDelay    time.Duration
 }
 
 // modelPause is one interval in which a move kept a volume from serving.
@@ -224,6 +227,9 @@ func (m *fleetModel) callNode(record *wire.NodeRecord, request *wire.NodeRequest
 		}
 		for _, sealed := range request.GetSeal().GetRecords() {
 			response.Seals = append(response.Seals, m.sealReplica(n, sealed))
+		}
+		if request.GetSeal() != nil {
+			delay += n.sealDelay
 		}
 		for range len(request.GetFetch().GetGroups()) + len(request.GetVerify().GetGroupIds()) {
 			response.Results, delay = append(response.Results, &wire.GroupResult{}), modelRoundTrip*3/2
@@ -342,6 +348,8 @@ func (m *fleetModel) describeGroup(record *wire.GroupRecord, v *modelVolume) *wi
 		Load: &wire.GroupLoad{DataBytes: uint64(v.load.DataBytes), LogBytes: uint64(v.load.WriteBytesPerSecond) * uint64(second/time.Second), MonotonicNanoseconds: int64(second)},
 	}
 	status.Load.ReadBytes = v.readBytes
+	status.Load.LogBytes += v.addedLogBytes
+	v.isMovedForLoad = v.isMovedForLoad || record.IsPreferredForLoad
 	if m.now >= v.serveTime {
 		status.ForkConfirmedNanoseconds = int64(v.serveTime)
 	}

@@ -48,6 +48,9 @@ func (m *fleetModel) measureSpread() (spread fleetSpread) {
 		}
 		witness := g.record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember().GetNode()
 		loads[owner], loads[standby], loads[witness] = loads[owner].AddLoad(volumeLoad), loads[standby].AddLoad(volumeLoad), loads[witness].AddLoad(witnessLoad)
+		if m.volumes[g.record.Volumes[0].Name].isMovedForLoad {
+			continue // It keeps the standby of its former owner.
+		}
 		if peers[owner] == nil {
 			peers[owner] = map[string]bool{}
 		}
@@ -101,10 +104,12 @@ func TestFleetStaysEvenThroughFailoverAndFailback(t *testing.T) {
 	m.restoreRegion("east", time.Second)
 	m.runFor(10 * time.Second)
 	m.expectSpread("return", fleetSpread{replicaCount: 1.1, dataBytes: 1.25, writeRate: 1.3, maxPeerCount: 22})
+	hotMoveCount := m.coordinator.GetMetrics().MoveCounts["hot_node"]
 	duration := m.failBackRegion("east")
 	share, longest := m.measurePauses()
-	if t.Logf("failback: duration=%s pausedShare=%.4f longestPause=%s", duration, share, longest); share > 0.005 || len(m.pauses) != 1332 {
-		t.Errorf("%d volumes paused with up to %.4f of the writes, expected 1332 with at most 0.005", len(m.pauses), share)
+	pauseCount := len(m.pauses) - int(m.coordinator.GetMetrics().MoveCounts["hot_node"]-hotMoveCount)
+	if t.Logf("failback: duration=%s pausedShare=%.4f longestPause=%s", duration, share, longest); share > 0.005 || pauseCount != 1332 {
+		t.Errorf("%d volumes paused with up to %.4f of the writes, expected 1332 with at most 0.005", pauseCount, share)
 	}
 	m.runFor(10 * time.Second)
 	m.expectSpread("failback", steady)

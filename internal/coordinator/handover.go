@@ -22,9 +22,9 @@ func (c *Coordinator) findHandover(g *group, now time.Duration) *move {
 	}
 	owner := c.nodes[record.Owner.Node]
 	isSuccessor := needsSuccessor(record, owner) && record.FindFollower(mirror.record.Name).IsSuccessor
-	isLowRisk := lag < maxOptionalHandoverLag && (c.isStable(mirror, now) || mirror.isBackFromPlannedRestart())
+	isLowRisk := lag < maxOptionalHandoverLag && c.canTakeGroupsBack(mirror, now)
 	isPreferred := record.PreferredOwner == mirror.record.Name && !mirror.isOnProbation(now) &&
-		(isLowRisk || now < owner.health.overloadEndTime)
+		(isLowRisk || c.fleet.IsShedding(record.Owner.Node, now))
 	var purpose movePurpose
 	switch {
 	case owner.isStopping():

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -22,15 +21,14 @@ type nodeHealth struct {
 	// sampleEndNanoseconds, on the node's clock, identifies sample. Several polls return each.
 	sampleEndNanoseconds int64
 	isCommitting         bool
-	lastUnhealthyTime    time.Duration
-	probation            health.Probation
-	// Until overloadEndTime, the handovers of the node's excess groups are urgent.
-	overloadEndTime time.Duration
-	readLimit       readLimit
+	// Until severeEndTime, the node's delay is that of a severe fault, which only a verdict treats.
+	severeEndTime time.Duration
+	// lastFailureTime is lastUnhealthyTime without the times in which the node was only slow.
+	lastFailureTime   time.Duration
+	lastUnhealthyTime time.Duration
+	probation         health.Probation
+	readLimit         readLimit
 }
-
-// overloadDuration exceeds the time that a health.Tracker needs for its next verdict.
-const overloadDuration = 10 * time.Second
 
 // isSlow reports whether the record of n, which may be nil, says that it is slow.
 func (n *node) isSlow() bool { return n != nil && n.record.SlowCause != "" }
@@ -98,7 +96,7 @@ func (c *Coordinator) updateHealth(n *node, now time.Duration) {
 	h.baseline.AddSample(h.sample)
 	h.sampleEndNanoseconds = reported.EndNanoseconds
 	var peers []*health.Sample
-	slowCount := 0
+	slowCount, probationCount := 0, 0
 	for _, other := range n.region.nodes {
 		if other != n && other.isOnProbation(now) {
 			h.sample.HasRelievedPeer = true
@@ -109,6 +107,9 @@ func (c *Coordinator) updateHealth(n *node, now time.Duration) {
 			slowCount++
 		case other.health.sample != nil:
 			peers = append(peers, other.health.baseline.GetReference())
+			if other.isOnProbation(now) {
+				probationCount++
+			}
 		}
 	}
 	if health.IsRegionStalled(h.sample, peers) {
@@ -121,24 +122,42 @@ func (c *Coordinator) updateHealth(n *node, now time.Duration) {
 	if !n.hasAlternative(now) {
 		verdict = health.Healthy // A slow node is better than none.
 	}
-	isAllowed := verdict == health.Healthy || health.CanAddSlowNode(slowCount, len(n.region.nodes))
-	isSaturated := h.tracker.TakeSaturation()
-	if !isAllowed || h.isCommitting {
-		return
+	cause := health.FindOutlierCause(h.sample, peers, previous)
+	isSevere := h.baseline.IsSevere(cause, peers) && health.CanAddSlowNode(slowCount, len(n.region.nodes))
+	if isSevere {
+		h.severeEndTime = now + health.DelayResponseTime
 	}
-	// A node's own traffic can cause these three. The rule for disks already allows for it.
-	mayBeOverloaded := previous == health.Healthy &&
-		(isSaturated || verdict == health.NetworkSlow || verdict == health.CPUStarved)
-	observer := placementObserver{coordinator: c, now: now}
-	if mayBeOverloaded && c.fleet.RelieveOverload(n.record.Name, now, observer) {
-		c.logger.Warn("a node is overloaded, and hands over what its peers can carry",
-			"node", n.record.Name, "symptom", cmp.Or(string(verdict), "cpu_saturated"))
-		h.overloadEndTime = now + overloadDuration
-		h.tracker.ResetEvidence()
-		return
-	}
-	if verdict != previous {
+	switch {
+	case verdict == previous || h.isCommitting:
+	case verdict == health.Healthy:
 		c.commitVerdict(n, verdict)
+	default:
+		c.handleOutlier(n, verdict, isSevere, health.CanAddSlowNode(slowCount+probationCount, len(n.region.nodes)), now)
+	}
+}
+
+// handleOutlier takes from n, which has long been an outlier, a part of its load or all of it.
+// canSpareNode is false if too many nodes of its region are slow or on probation.
+func (c *Coordinator) handleOutlier(n *node, verdict health.Cause, isSevere, canSpareNode bool, now time.Duration) {
+	observer := placementObserver{coordinator: c, now: now}
+	if isSevere && !canSpareNode {
+		n.region.endProbations(now) // The load of the groups that then return may be the cause.
+	}
+	// The rule for disks already allows for a node's own load.
+	isRelieved := isSevere && verdict != health.DiskSlow && c.fleet.RelieveOverload(n.record.Name, now, observer) ||
+		!isSevere && c.fleet.RelieveOutlier(n.record.Name, now, observer)
+	if isRelieved {
+		n.health.tracker.ResetEvidence()
+	} else if isSevere || canSpareNode {
+		c.commitVerdict(n, verdict)
+	}
+}
+
+func (r *region) endProbations(now time.Duration) {
+	for _, n := range r.nodes {
+		if !n.isSlow() {
+			n.health.probation.End(now)
+		}
 	}
 }
 

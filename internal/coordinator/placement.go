@@ -21,7 +21,8 @@ func (p placementObserver) ObserveNode(name string) placement.NodeState {
 	n := p.coordinator.nodes[name]
 	return placement.NodeState{
 		Status: n.status, IsAvailable: p.isAvailable(n), IsOnProbation: n.isOnProbation(p.now),
-		Silence: p.now - n.replyTime,
+		Silence: p.now - n.replyTime, Delay: n.health.baseline.GetDelay(),
+		AwaitsVerdict: p.now < n.health.severeEndTime,
 	}
 }
 

@@ -85,7 +85,7 @@ func (c *Coordinator) planChanges(maxGroupCount int) {
 // planGroups compares each group with what it should be, and starts the tasks that close the difference.
 func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Duration) (actionCount int) {
 	placement := c.newPlacement(now)
-	var recoveries []*recovery
+	var recoveries, slowOwnerHandovers []*recovery
 	var promotions nodeBatches[*group]
 	var changed []*group
 	var transactions []quorum.Transaction
@@ -140,7 +140,7 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 			continue
 		}
 		if handover := c.planSlowOwnerHandover(g, placement); handover != nil {
-			recoveries = append(recoveries, handover)
+			slowOwnerHandovers = append(slowOwnerHandovers, handover)
 			continue
 		}
 		if next := c.planRecord(g, status, pass, placement); next != nil {
@@ -152,15 +152,13 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 			delete(c.activeGroups, g.record.Id)
 		}
 	}
-	actionCount += len(recoveries) + len(promotions.nodes) + len(changed) + inspections.countBatches()
+	actionCount += len(recoveries) + len(slowOwnerHandovers) + len(promotions.nodes) + len(changed) + inspections.countBatches()
 	c.startPromotions(promotions)
+	c.startSlowOwnerHandovers(slowOwnerHandovers)
 	// An owner has few partners, so a batch in this order calls few nodes.
 	slices.SortStableFunc(recoveries, func(a, b *recovery) int { return strings.Compare(a.record.Owner.Node, b.record.Owner.Node) })
 	for batch := range slices.Chunk(recoveries, maxRecoveryBatchSize) {
-		c.SpawnTask(func(task *eventloop.Task) {
-			defer releaseHandoverSpace(batch)
-			c.recoverGroups(task, batch)
-		})
+		c.SpawnTask(func(task *eventloop.Task) { c.recoverGroups(task, batch) })
 	}
 	if len(c.moves.waiting) > 0 && !c.moves.isRunning {
 		c.SpawnTask(c.runMoves)

@@ -191,7 +191,7 @@ func (c *Coordinator) promoteLocalCopies(task *eventloop.Task, recoveries []*rec
 	for _, r := range recoveries {
 		if owner := c.nodes[r.record.Owner.Node]; owner != nil && r.err == nil {
 			owner.promotions.countPromotion(c.getTime())
-			owner.health.lastUnhealthyTime = c.getTime()
+			owner.health.lastUnhealthyTime, owner.health.lastFailureTime = c.getTime(), c.getTime()
 		}
 	}
 }

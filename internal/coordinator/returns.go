@@ -23,6 +23,10 @@ func (c *Coordinator) trackStability(now time.Duration) {
 		if n.isSlow() {
 			n.health.probation.Extend(now, c.options.Cluster.Timeouts.RebuildDelay)
 		}
+		// A slow disk can be reported as hung before its verdict, or during it.
+		if isDiskLate := n.hasReplied(now) && n.status.IsDiskStalled; !n.isUp(now) && !isDiskLate || n.isStopping() {
+			n.health.lastFailureTime = now
+		}
 	}
 }
 
@@ -36,6 +40,12 @@ func (n *node) isOnProbation(now time.Duration) bool {
 func (c *Coordinator) isStable(n *node, now time.Duration) bool {
 	return n.isHealthy(now) &&
 		now-max(n.health.lastUnhealthyTime, n.processTime) >= c.options.Cluster.Timeouts.NodeTimeout
+}
+
+// canTakeGroupsBack is isStable, but leaves the wait after a slow verdict to the probation.
+func (c *Coordinator) canTakeGroupsBack(n *node, now time.Duration) bool {
+	return n.isBackFromPlannedRestart() ||
+		now-max(n.health.lastFailureTime, n.processTime) >= c.options.Cluster.Timeouts.NodeTimeout
 }
 
 // isBackFromPlannedRestart reports whether the previous process of n handed its roles over, and the

@@ -2,9 +2,13 @@ package coordinator
 
 import (
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/coordinator/health"
+	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -48,6 +52,30 @@ func (c *Coordinator) planSlowOwnerHandover(g *group, p *placementBatch) *recove
 	handover := c.newRecovery(g, causeSlowOwner)
 	handover.releaseSpace = releaseSpace
 	return handover
+}
+
+// startSlowOwnerHandovers runs one batch for each owner and set of remote followers. Each step of a
+// batch waits for its last group and its last node, and disks often stall on several nodes at once.
+func (c *Coordinator) startSlowOwnerHandovers(handovers []*recovery) {
+	batches := map[string][]*recovery{}
+	for _, r := range handovers {
+		nodeNames := []string{r.record.Owner.Node}
+		for _, follower := range r.record.Followers {
+			if isRemote(follower) {
+				nodeNames = append(nodeNames, follower.Member.Node)
+			}
+		}
+		key := strings.Join(nodeNames, " ")
+		batches[key] = append(batches[key], r)
+	}
+	for _, key := range slices.Sorted(maps.Keys(batches)) {
+		for batch := range slices.Chunk(batches[key], maxRecoveryBatchSize) {
+			c.SpawnTask(func(task *eventloop.Task) {
+				defer releaseHandoverSpace(batch)
+				c.recoverGroups(task, batch)
+			})
+		}
+	}
 }
 
 func releaseHandoverSpace(recoveries []*recovery) {

@@ -1,10 +1,13 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/coordinator/health"
+	"github.com/epochvol/epochvol/internal/coordinator/placement"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -16,13 +19,19 @@ func (m *fleetModel) runDelayed(delayed *modelNode, duration time.Duration) {
 	}
 }
 
-// As under CPU steal, the node is an outlier only while it owns volumes.
+// As under CPU steal, the node is an outlier only while it owns volumes. Two returns show that.
 func TestNodeThatIsSlowOnlyUnderLoadGetsItsGroupsBackAfterProbation(t *testing.T) {
 	t.Parallel()
 	const rebuildDelay = 3 * time.Minute
 	m := createEvenFleet(t)
 	m.coordinator.options.Cluster.Timeouts.RebuildDelay = rebuildDelay
 	slow := m.listNodes("east")[3]
+	for _, returnTime := range []time.Duration{15 * time.Second, 80 * time.Second} {
+		m.runDelayed(slow, 10*time.Second)
+		if m.runDelayed(nil, returnTime); len(m.listOwnedVolumes(slow)) != 20 {
+			t.Fatalf("the node owns %d volumes %s after its fault, expected 20", len(m.listOwnedVolumes(slow)), returnTime)
+		}
+	}
 	m.runDelayed(slow, 10*time.Second)
 	for second := range int(rebuildDelay / time.Second) {
 		if count := len(m.listOwnedVolumes(slow)); count > 0 {
@@ -93,20 +102,111 @@ func TestIncidentOfSlowNodeBeginsWithItsFirstOutlier(t *testing.T) {
 
 func TestNodeWithSaturatedCPUsShedsOnlyItsExcess(t *testing.T) {
 	t.Parallel()
-	for readBytesPerSecond, expectedRange := range map[uint64][2]int{0: {36, 36}, 2 << 20: {18, 27}} {
-		m, nodes := createBusyFleet(t)
-		volumes := m.listOwnedVolumes(nodes[0])
-		for range 25 {
-			m.reportRoundTrips(nil)
-			sample := nodes[0].healthSample
+	m, nodes := createBusyFleet(t)
+	volumes := m.listOwnedVolumes(nodes[0])
+	for range 25 {
+		m.reportRoundTrips(nil)
+		if sample := nodes[0].healthSample; len(m.listOwnedVolumes(nodes[0])) > 27 {
 			sample.CommitNanoseconds = int64(20 * time.Millisecond)
 			sample.ProbeNanoseconds = int64(12 * time.Millisecond)
 			sample.RoundTripNanoseconds["east"] = int64(12 * time.Millisecond)
-			m.runReads(volumes, readBytesPerSecond, time.Second)
 		}
-		if count := len(m.listOwnedVolumes(nodes[0])); count < expectedRange[0] || count > expectedRange[1] {
-			t.Errorf("readBytesPerSecond=%d: the node owns %d volumes, expected the range %v",
-				readBytesPerSecond, count, expectedRange)
+		m.runReads(volumes, 2<<20, time.Second)
+	}
+	if count := len(m.listOwnedVolumes(nodes[0])); count < 18 || count > 27 {
+		t.Errorf("the node owns %d volumes, expected 18 to 27", count)
+	}
+}
+
+// reportCommitTimes gives the nodes of east commits of 2 ms, or those of commitTimes.
+func (m *fleetModel) reportCommitTimes(commitTimes map[*modelNode]time.Duration) {
+	m.reportRoundTrips(nil)
+	for _, n := range m.listNodes("east") {
+		commitTime := int64(cmp.Or(commitTimes[n], 2*time.Millisecond))
+		n.healthSample.CommitNanoseconds, n.healthSample.ProbeNanoseconds = commitTime, commitTime
+	}
+}
+
+func (m *fleetModel) runCommits(commitTimes map[*modelNode]time.Duration, duration time.Duration) {
+	for range duration / time.Second {
+		m.reportCommitTimes(commitTimes)
+		m.runFor(time.Second)
+	}
+}
+
+func (m *fleetModel) expectCause(n *modelNode, expected health.Cause) {
+	m.t.Helper()
+	if actual := health.Cause(m.coordinator.nodes[n.name].record.SlowCause); actual != expected {
+		m.t.Errorf("node %s has the cause %q, expected %q", n.name, actual, expected)
+	}
+}
+
+func TestMildStallMovesOnlyAPartOfTheGroups(t *testing.T) {
+	t.Parallel()
+	m := createEvenFleet(t)
+	stalled := m.listNodes("east")[0]
+	m.runCommits(map[*modelNode]time.Duration{stalled: 9 * time.Millisecond}, 6*time.Second)
+	m.runCommits(nil, 5*time.Second)
+	m.expectCause(stalled, health.Healthy)
+	if count := len(m.listOwnedVolumes(stalled)); count == 0 || count == 20 {
+		t.Errorf("the node owns %d volumes, expected a part of its 20", count)
+	}
+}
+
+func TestSevereStallThatEndsBeforeItsVerdictMovesNothing(t *testing.T) {
+	t.Parallel()
+	m := createEvenFleet(t)
+	m.runCommits(nil, 5*time.Second)
+	m.runCommits(map[*modelNode]time.Duration{m.listNodes("east")[0]: time.Second}, 4*time.Second)
+	m.runCommits(nil, 10*time.Second)
+	m.expectMoveCounts(nil)
+}
+
+func TestLateFollowerDelaysOnlyItsOwnGroupsHandoversFromASlowOwner(t *testing.T) {
+	t.Parallel()
+	m := createEvenFleet(t)
+	slow, late := m.listNodes("east")[0], m.listNodes("west")[0]
+	late.sealDelay = 1900 * time.Millisecond
+	m.runCommits(map[*modelNode]time.Duration{slow: time.Second}, 6*time.Second)
+	waitingCount := 0
+	for _, g := range m.coordinator.nodes[slow.name].ownedGroups {
+		if waitingCount++; g.record.FindFollower(late.name) == nil {
+			t.Errorf("%s has not left its owner, and has no late follower", g.record.Volumes[0].Name)
 		}
+	}
+	if waitingCount == 0 {
+		t.Error("no group waits for the late follower, expected some")
+	}
+}
+
+func TestDiskThatStaysSlowWithoutItsGroupsIsDeclaredSlow(t *testing.T) {
+	t.Parallel()
+	m := createEvenFleet(t)
+	slow := m.listNodes("east")[0]
+	commitTimes := map[*modelNode]time.Duration{slow: 9 * time.Millisecond}
+	if m.runCommits(commitTimes, 13*time.Second); len(m.listOwnedVolumes(slow)) > 0 {
+		t.Errorf("the node owns %d volumes, expected 0", len(m.listOwnedVolumes(slow)))
+	}
+	m.runCommits(commitTimes, 10*time.Second)
+	m.expectCause(slow, health.DiskSlow)
+}
+
+func TestOnlyASevereFaultEmptiesASecondNodeDuringAProbation(t *testing.T) {
+	t.Parallel()
+	for commitTime, expected := range map[time.Duration]health.Cause{
+		9 * time.Millisecond: health.Healthy, 100 * time.Millisecond: health.DiskSlow,
+	} {
+		m := newFleetModel(t, 4)
+		m.createVolumes("east", make([]placement.Load, 20))
+		m.runFor(5 * time.Second)
+		nodes := m.listNodes("east")
+		for range 2 { // The second probation lasts for a minute.
+			m.runCommits(map[*modelNode]time.Duration{nodes[0]: 100 * time.Millisecond}, 7*time.Second)
+			m.expectCause(nodes[0], health.DiskSlow)
+			m.runCommits(nil, 20*time.Second)
+			m.expectCause(nodes[0], health.Healthy)
+		}
+		m.runCommits(map[*modelNode]time.Duration{nodes[1]: commitTime}, 7*time.Second)
+		m.expectCause(nodes[1], expected)
 	}
 }

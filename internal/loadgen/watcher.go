@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// A disconnected volume is listed every pollInterval, and all are while a connected one has been silent
-	// for pollingSilence. Otherwise they are listed every idlePollInterval.
+	// A volume is listed every pollInterval while it is disconnected, or has been silent for
+	// pollingSilence. Otherwise it is listed every idlePollInterval.
 	pollInterval     = 100 * time.Millisecond
 	idlePollInterval = 2 * time.Second
 	pollingSilence   = 300 * time.Millisecond
@@ -70,8 +70,7 @@ func (r *Run) watchVolumes(ctx context.Context) {
 		}
 		names := r.names
 		switch {
-		case r.silentCount.Load() > 0:
-		case r.recoveringCount.Load() > 0:
+		case r.silentCount.Load() > 0, r.recoveringCount.Load() > 0:
 			names = r.selectNames(sliceIndex, sliceCount)
 		case r.getTime()-lastPollTime < idlePollInterval:
 			continue
@@ -82,13 +81,14 @@ func (r *Run) watchVolumes(ctx context.Context) {
 	}
 }
 
-// selectNames returns the recovering volumes and one slice of the others. The controller makes large listings
-// take turns, so a listing of all volumes would lengthen the pause of each planned move.
+// selectNames returns the recovering and the silent volumes, and one slice of the others. The controller makes
+// large listings take turns, so a listing of all volumes would lengthen the pause of each planned move.
 func (r *Run) selectNames(sliceIndex, sliceCount int) (names []string) {
+	now := r.getTime()
 	for index, name := range r.names {
 		v := r.volumesByName[name]
 		v.mutex.Lock()
-		if v.session == nil || v.isRecovering || index%sliceCount == sliceIndex {
+		if v.session == nil || v.isRecovering || v.isSilent(now, pollingSilence) || index%sliceCount == sliceIndex {
 			names = append(names, name)
 		}
 		v.mutex.Unlock()

@@ -117,17 +117,43 @@ func TestRateLimitedDiskStaysSlowWhileIdle(t *testing.T) {
 	})
 }
 
-// The final check waits for the end of the probation, and then requires the return.
+// The disk is slow only until its verdict, and the node has no load.
+func TestVolumeReturnsSoonAfterShortDiskStall(t *testing.T) {
+	runScenario(t, 3, defaultRegionTimeout, func(c *scenario) {
+		c.preemptionPercent = 0
+		c.cluster.Timeouts.RebuildDelay = config.NewCluster().Timeouts.RebuildDelay
+		c.stallOwnersDiskOnce(20 * time.Second)
+	})
+}
+
+// stallOwnersDiskOnce requires that the group leaves its owner, and is back within returnTime of the stall.
+func (c *scenario) stallOwnersDiskOnce(returnTime time.Duration) {
+	c.task.SleepFor(max(0, c.cluster.Timeouts.NodeTimeout-c.now)) // No group returns to a younger process.
+	c.waitUntilMirrorComplete()
+	epoch := c.group.record.Epoch
+	slowFaults[health.DiskSlow](c, c.owner)
+	c.requireCause(c.owner, health.DiskSlow)
+	c.waitUntilEpoch(epoch + 1)
+	c.endAllFaults()
+	if c.task.SleepFor(returnTime); !c.isOwnedBy(c.owner) {
+		c.reportFailure("the volume has not returned, with preferred_owner=%s", c.group.record.PreferredOwner)
+	}
+}
+
+// The final check waits for the end of the third probation, and then requires the return.
 func TestGroupReturnsToSlowNodeAfterDefaultProbation(t *testing.T) {
 	runScenario(t, 2, 5*time.Second, func(c *scenario) {
 		c.preemptionPercent = 0
 		c.cluster.Timeouts.RebuildDelay = config.NewCluster().Timeouts.RebuildDelay
-		c.waitUntilMirrorComplete()
+		c.stallOwnersDiskOnce(20 * time.Second)
+		c.stallOwnersDiskOnce(100 * time.Second)
+		c.connectToOwner()
 		slowFaults[health.DiskSlow](c, c.owner)
 		c.measureCommits(maxSlowNodeTime)
 		c.requireCause(c.owner, health.DiskSlow)
 		c.endAllFaults()
 		c.waitUntilRepaired()
+		c.task.SleepFor(2 * time.Minute)
 		if actual := c.group.record.PreferredOwner; actual != c.owner.name {
 			c.reportFailure("preferred_owner is %q during the probation, expected %s", actual, c.owner.name)
 		}

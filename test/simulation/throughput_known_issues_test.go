@@ -7,7 +7,6 @@ import (
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/config"
-	"github.com/epochvol/epochvol/internal/coordinator/health"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/test/knownissue"
 )
@@ -103,25 +102,5 @@ func TestGuaranteedBandwidthIsUsedOnDelayedLinks(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		err := c.checkLoadWithDelayedFollowers(3*delayedLoadBytesPerSecond, 200*time.Millisecond, []*node{c.standby, c.witness})
 		knownissue.ExpectFailure(t, "Throughput collapses behind followers that answer over 125 ms late", err, `carried \d+% of the load`)
-	})
-}
-
-// The disk is slow only until its verdict, and the node has no load.
-func TestVolumeReturnsSoonAfterShortDiskStall(t *testing.T) {
-	runScenario(t, 3, defaultRegionTimeout, func(c *scenario) {
-		c.preemptionPercent = 0
-		c.cluster.Timeouts.RebuildDelay = config.NewCluster().Timeouts.RebuildDelay
-		c.waitUntilMirrorComplete()
-		slowFaults[health.DiskSlow](c, c.owner)
-		c.requireCause(c.owner, health.DiskSlow)
-		c.endAllFaults()
-		c.task.SleepFor(100 * time.Second)
-		var err error
-		if !c.isOwnedBy(c.owner) {
-			err = fmt.Errorf("the volume has not returned, with preferred_owner=%s", c.group.record.PreferredOwner)
-		}
-		c.cluster.Timeouts.RebuildDelay = shortRebuildDelay // The final check requires the return.
-		c.electLeader(0)                                    // A new controller ends the probation.
-		knownissue.ExpectFailure(t, "A disk that is slow for seconds empties its node for 10 minutes", err, `preferred_owner=east-\d`)
 	})
 }

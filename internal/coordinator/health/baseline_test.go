@@ -22,7 +22,7 @@ func TestFastProbesOfTheOnlyPeerMakeNoEqualDiskSlow(t *testing.T) {
 }
 
 func TestPeersPastSlownessDelaysAVerdictByHalfTheBaseline(t *testing.T) {
-	slow := &Sample{Duration: time.Second, RunShare: 1, ProbeTime: 50 * time.Millisecond}
+	slow := &Sample{Duration: time.Second, RunShare: 1, ProbeTime: 50 * time.Millisecond, CommitTime: 50 * time.Millisecond}
 	fast := &Sample{Duration: time.Second, RunShare: 1, ProbeTime: time.Millisecond}
 	var peer Baseline
 	var tracker Tracker

@@ -85,8 +85,8 @@ func countSamplesUntilChange(tracker *Tracker, sample *Sample) int {
 func TestRecoveryBacksOffAndBackoffExpires(t *testing.T) {
 	var tracker Tracker
 	var actual []int
-	for index := range 9 {
-		if index == 8 {
+	for index := range 10 {
+		if index == 9 {
 			countSamplesUntilChange(&tracker, createSample())
 		}
 		if count := countSamplesUntilChange(&tracker, createSample(scaleDiskTime(10))); count != 5 {
@@ -94,7 +94,7 @@ func TestRecoveryBacksOffAndBackoffExpires(t *testing.T) {
 		}
 		actual = append(actual, countSamplesUntilChange(&tracker, createSample()))
 	}
-	if expected := []int{15, 30, 60, 120, 240, 480, 960, 960, 15}; !slices.Equal(actual, expected) {
+	if expected := []int{5, 10, 20, 40, 80, 160, 320, 640, 640, 5}; !slices.Equal(actual, expected) {
 		t.Errorf("the recoveries took %v samples, expected %v", actual, expected)
 	}
 }
@@ -103,6 +103,12 @@ func TestSlowDiskStaysSlowWithoutLoad(t *testing.T) {
 	tracker := Tracker{verdict: DiskSlow}
 	if count := countSamplesUntilChange(&tracker, createSample(removeLoad, scaleDiskTime(6))); count != 0 {
 		t.Errorf("the node is healthy after %d samples", count)
+	}
+}
+
+func TestIdleDiskIsSlowOnlyAfterALongSeriesOfProbes(t *testing.T) {
+	if count := countSamplesUntilChange(&Tracker{}, createSample(removeLoad, scaleDiskTime(60))); count != 20 {
+		t.Errorf("the node is slow after %d samples, expected 20", count)
 	}
 }
 
@@ -147,17 +153,17 @@ func TestProbationDoublesAfterRelapseAndBackoffExpires(t *testing.T) {
 	var probation Probation
 	var now time.Duration
 	var actual []int
-	for _, healthyTime := range []time.Duration{0, time.Minute, time.Minute, time.Hour} {
+	for _, healthyTime := range []time.Duration{0, 5 * time.Minute, time.Minute, time.Minute, 20 * time.Minute, time.Minute, time.Hour} {
 		now += healthyTime
 		probation.Extend(now, 10*time.Minute)
 		probation.Extend(now, 10*time.Minute)
-		minuteCount := 0
-		for ; probation.IsActive(now); now += time.Minute {
-			minuteCount++
+		secondCount := 0
+		for ; probation.IsActive(now); now += time.Second {
+			secondCount++
 		}
-		actual = append(actual, minuteCount)
+		actual = append(actual, secondCount)
 	}
-	if expected := []int{10, 20, 40, 10}; !slices.Equal(actual, expected) {
-		t.Errorf("the probations took %v minutes, expected %v", actual, expected)
+	if expected := []int{5, 5, 60, 600, 1200, 2400, 5}; !slices.Equal(actual, expected) {
+		t.Errorf("the probations took %v seconds, expected %v", actual, expected)
 	}
 }

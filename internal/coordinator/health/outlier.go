@@ -1,7 +1,8 @@
 // Package health decides which nodes are slow. It performs no I/O and reads no clock.
 //
 // outlier.go compares one measurement of a node with those of the other nodes of its region.
-// tracker.go turns a series of such comparisons into a verdict. journal/slow-nodes.md explains
+// tracker.go turns a series of such comparisons into a verdict. delay.go measures how near a
+// node is to its limit. journal/slow-nodes.md explains
 // the constants.
 package health
 
@@ -160,6 +161,9 @@ func isNetworkSlow(sample *Sample, peers []*Sample, schedulingDelay time.Duratio
 }
 
 func (s *Sample) getDiskTime() time.Duration { return max(s.CommitTime, s.ProbeTime) }
+
+// isDiskIdle reports whether only the probe has measured the disk.
+func (s *Sample) isDiskIdle() bool { return s.CommitTime == 0 && s.DiskBytesPerSecond == 0 }
 
 // isDiskSlow allows a busier node longer commits: in proportion to its traffic, but only as far as
 // the bytes that its disk transfers during one commit explain them.

@@ -7,23 +7,25 @@ const (
 	// normalSampleWeight times its duration.
 	detectionTime      = 5 * time.Second
 	normalSampleWeight = 1
+	// A disk without load delays no client, so its outliers count for 1/idleEvidenceDivisor of their duration.
+	idleEvidenceDivisor = 4
 	// maxSampleDuration keeps one long pause from counting as a lasting fault.
 	maxSampleDuration = detectionTime / 2
 
 	// A slow node is healthy again after minRecoveryTime of normal samples. An outlier cancels
 	// outlierSampleWeight times its duration. Each relapse within backoffResetTime doubles the time,
-	// up to maxBackoffCount times.
-	minRecoveryTime     = 15 * time.Second
-	outlierSampleWeight = 4
-	maxBackoffCount     = 6
-	backoffResetTime    = 30 * time.Minute
+	// up to maxRecoveryBackoffCount times.
+	minRecoveryTime         = 5 * time.Second
+	outlierSampleWeight     = 4
+	maxRecoveryBackoffCount = 7
+	backoffResetTime        = 30 * time.Minute
 
 	// At most one in nodesPerSlowNode of a region's nodes is slow, and at least one may be.
 	nodesPerSlowNode = 5
 )
 
-// CanAddSlowNode reports whether a region of nodeCount nodes, slowCount of them slow, may take the
-// load of another. More outliers than that indicate an overload, which moves would make worse.
+// CanAddSlowNode reports whether a region of nodeCount nodes, slowCount of them without their groups,
+// may take the load of another. More outliers than that indicate an overload, which moves would make worse.
 func CanAddSlowNode(slowCount, nodeCount int) bool {
 	return slowCount < max(1, nodeCount/nodesPerSlowNode)
 }
@@ -38,22 +40,11 @@ type Tracker struct {
 	relapseTime time.Duration
 	// firstOutlier began the present series of outliers of a healthy node, or is nil.
 	firstOutlier *Sample
-	// saturationEvidence is for how long only the scheduling delay has explained long round trips.
-	saturationEvidence time.Duration
 }
 
 // GetFirstOutlier returns the sample with which the node became an outlier. It requires that
 // AddSample has just returned a cause for a healthy node.
 func (t *Tracker) GetFirstOutlier() *Sample { return t.firstOutlier }
-
-// TakeSaturation returns true once for each detectionTime in which the node's CPUs were saturated.
-func (t *Tracker) TakeSaturation() bool {
-	if t.saturationEvidence < detectionTime {
-		return false
-	}
-	t.saturationEvidence = 0
-	return true
-}
 
 // SetVerdict tells the tracker the verdict that is in force.
 func (t *Tracker) SetVerdict(verdict Cause) {
@@ -63,7 +54,7 @@ func (t *Tracker) SetVerdict(verdict Cause) {
 	case verdict == Healthy:
 		t.relapseTime = backoffResetTime
 	case t.relapseTime > 0:
-		t.backoffCount = min(t.backoffCount+1, maxBackoffCount)
+		t.backoffCount = min(t.backoffCount+1, maxRecoveryBackoffCount)
 	default:
 		t.backoffCount = 0
 	}
@@ -79,11 +70,6 @@ func (t *Tracker) AddSample(sample *Sample, peers []*Sample) Cause {
 	duration := min(sample.Duration, maxSampleDuration)
 	t.relapseTime = max(0, t.relapseTime-duration)
 	required, penalty := detectionTime, normalSampleWeight*duration
-	if cause == Healthy && isNetworkSlow(sample, peers, 0) {
-		t.saturationEvidence += duration
-	} else {
-		t.saturationEvidence = max(0, t.saturationEvidence-penalty)
-	}
 	if t.verdict != Healthy {
 		required, penalty = minRecoveryTime<<t.backoffCount, outlierSampleWeight*duration
 	}
@@ -96,6 +82,9 @@ func (t *Tracker) AddSample(sample *Sample, peers []*Sample) Cause {
 	}
 	if cause != Healthy && t.firstOutlier == nil {
 		t.firstOutlier = sample
+	}
+	if cause == DiskSlow && sample.isDiskIdle() {
+		duration /= idleEvidenceDivisor
 	}
 	t.evidence = min(t.evidence+duration, required)
 	if t.evidence < required {

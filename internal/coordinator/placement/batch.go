@@ -34,6 +34,10 @@ type NodeState struct {
 	IsOnProbation bool
 	// Silence is the time since the node's last reply.
 	Silence time.Duration
+	// Delay is how long a write has recently waited for this node alone, or 0 if that is unknown.
+	Delay time.Duration
+	// AwaitsVerdict is true if the node loses all its groups unless its delay ends within seconds.
+	AwaitsVerdict bool
 }
 
 // RegionState is what the caller has observed of a region.

@@ -54,7 +54,9 @@ type node struct {
 	// reservedWitnessBytes is the same for witnessMoves.movedBytes.
 	reservedWitnessBytes int64
 	departures
-	saturation saturation
+	shedding
+	// delayEvidence is the sum that minDelayEvidence describes.
+	delayEvidence float64
 }
 
 type group struct {

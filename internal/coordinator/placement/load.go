@@ -11,6 +11,8 @@ const (
 	// A write rate is an exponential average over about rateAveragingTime,
 	// or over all measurements until they span that.
 	rateAveragingTime = time.Minute
+	// recentAveragingTime is the same for the rates that select handovers.
+	recentAveragingTime = 2 * time.Second
 	// MinUnitBytesPerSecond is the write rate below which a difference between nodes is noise.
 	MinUnitBytesPerSecond = 32 << 10
 	// minUnitCapacityShare is the same for sizes, as a share of the largest capacity.
@@ -64,10 +66,9 @@ func (s loadScale) normalizeLoad(l Load) (size, rate float64) {
 
 // loadMeter holds one group's load, which outlasts a change of its owner.
 type loadMeter struct {
-	load               Load
-	readBytesPerSecond int64
-	// recentTraffic is the bytes per second that were read and written between the last two measurements.
-	recentTraffic float64
+	load Load
+	// Both are bytes per second, averaged over about recentAveragingTime.
+	recentWriteRate, recentReadRate float64
 	// lastMeasurement is of the present epoch, or nil.
 	lastMeasurement *wire.GroupLoad
 	measuredTime    time.Duration
@@ -89,20 +90,20 @@ func (m *loadMeter) applyMeasurement(measurement *wire.GroupLoad, searchNumber u
 		return Load{}
 	}
 	m.measuredTime = min(m.measuredTime+interval, max(interval, rateAveragingTime))
-	trafficBytes := measurement.ReadBytes - previous.ReadBytes + measurement.LogBytes - previous.LogBytes
-	m.recentTraffic = math.Floor(float64(trafficBytes) / interval.Seconds())
-	computeRateChange := func(addedBytes uint64, bytesPerSecond int64) int64 {
-		rateError := float64(addedBytes)/interval.Seconds() - float64(bytesPerSecond)
-		return int64(math.Floor(rateError * interval.Seconds() / m.measuredTime.Seconds()))
+	computeRateChange := func(addedBytes uint64, bytesPerSecond float64, averagingTime time.Duration) float64 {
+		rateError := float64(addedBytes)/interval.Seconds() - bytesPerSecond
+		return math.Floor(rateError * interval.Seconds() / averagingTime.Seconds())
 	}
-	m.readBytesPerSecond += computeRateChange(measurement.ReadBytes-previous.ReadBytes, m.readBytesPerSecond)
+	logBytes, recentTime := measurement.LogBytes-previous.LogBytes, min(m.measuredTime, max(interval, recentAveragingTime))
+	m.recentWriteRate += computeRateChange(logBytes, m.recentWriteRate, recentTime)
+	m.recentReadRate += computeRateChange(measurement.ReadBytes-previous.ReadBytes, m.recentReadRate, recentTime)
 	// Writes in flight may be overwrites, so they count as growth only once they are in the index.
 	dataBytes := int64(measurement.DataBytes)
 	dataBytes = min(dataBytes, max(dataBytes-int64(measurement.TailBytes), m.load.DataBytes))
 	change := Load{
 		MeasuredCount:       1 - m.load.MeasuredCount,
 		DataBytes:           dataBytes - m.load.DataBytes,
-		WriteBytesPerSecond: computeRateChange(measurement.LogBytes-previous.LogBytes, m.load.WriteBytesPerSecond),
+		WriteBytesPerSecond: int64(computeRateChange(logBytes, float64(m.load.WriteBytesPerSecond), m.measuredTime)),
 	}
 	m.load = m.load.AddLoad(change)
 	return change

@@ -1,0 +1,53 @@
+# Shedding load
+
+## The problem
+On a quarter fleet, the last machine needed 1.5 times the median's time for a 60 s burst. On 48 machines it needed 3.1 times: it had 45% steal, and 117 volumes instead of 83. The other late ones owned a hot volume, or the volumes of an emptied peer.
+
+Three rules moved groups for load, and none of them helped those machines:
+
+| Rule | Why it did not help |
+|---|---|
+| A hot node, after a minute at 1.5 times its share of the owners' traffic | The hot volume's owner has about 1.6, so chance decided. Mirrors and standbys did not count |
+| An overloaded node hands over its excess | An overloaded node *carries* less than its share, so it seemed to have no excess |
+| A slow verdict | It takes everything, whatever the mirrors can carry |
+
+## Work
+A handover leaves the old owner as the mirror, so it moves only the difference between the two roles. [The profile](cpu.md) suggests about 64 µs a block for the owner and 22 for each follower, and the owner's interface carries 3.65 times a follower's bytes. An owner's written byte therefore counts 2.5, and a read byte and a follower's byte 1. Under the database mix, a node can shed at most 42% of its work.
+
+The hot volume's owner then has about 1.35 times its share, so the threshold is 1.1. The minute stays: a shorter burst on one node should not move clients that have a fixed URI.
+
+## Delay
+The signal must exist on a node that owns nothing, and must not include waits for other nodes.
+
+| Signal | Verdict |
+|---|---|
+| The latency of clients' requests | Not built: a slow mirror makes its owners look overloaded, and would get their groups |
+| The machine's idle time | Not built: it was 38% at the steady load and 21% at three times that, and nodes on one machine share it |
+| Writes that wait for the collector | Not built: a mirror stores the same bytes, so a handover does not relieve the collector. On 48 machines, 40 had such waits in the burst |
+| **Commit time, local round trip and the timer's lateness** | Chosen |
+
+The [recording of 12 machines](saturated-machines.md) was replayed with the first two parts, since it has no run shares. The rule selects the two slow machines for 66 and 94 of about 105 s, both from before the burst. It selects four others for 1 to 3 s, which is one step. On 48 machines at the steady load, five had commits of 10 to 40 ms beside a median of 3. Three of those were the last three in the burst.
+
+## Steps
+An overloaded node's demand is unknown, since its clients wait. So it sheds a step, and is measured again 4 s later. The step is 10% of its work for each median delay by which its own is longer, up to 20%.
+
+- **Wrong guess:** that the median of five samples removes enough noise. With 20% of noise in the model, three groups moved without need and two moved twice. The excess must now add up to two median delays over consecutive seconds.
+- **Wrong guess:** that steps may precede any verdict. A node with 50 ms of network delay shed half of its groups in the 2 s before its verdict, and those never returned. A severe outlier now waits for its verdict, and for 3.5 s after its last such sample, since the median outlasts a stall.
+- A node remembers the share that it was to keep, and that limit rises by 3% a minute. An absolute limit was rejected, because one from a burst permits everything at the steady load.
+- The search for hot nodes skips a mirror with a long delay. The old rule took five groups from the only fast machine of an overloaded region, since only that one carried its load.
+
+## Results in the model
+Six nodes own 20 volumes each, and can carry 3.7 times the steady load. The burst is 3 times that load, for 60 s. A node serves its mirrors first, and its delay follows its utilization. The model is `load_shedding_test.go`; it does not charge for the pauses.
+
+| | Carried before | After | Last machine to median, before | After | Handovers |
+|---|---|---|---|---|---|
+| One volume has 0.6 of a node's load, after 80 s of steady load | 96.2% | 100% | 1.19 | 1.00 | 12, all before the burst |
+| One machine has 0.6 of the speed | 94.3% | 99.4% | 1.52 | 1.09 | 13, from 4 to 12 s into the burst |
+
+Two further bursts moved no group a second time. Equally overloaded machines moved nothing.
+
+## Costs and limits
+- On 48 machines, a handover took 2 to 5 s in the burst, and at most about 12 mean groups may pause at once. So a burst that overloads many nodes is over before they have shed. The steady load must show the difference.
+- A moved group keeps its standby. In the model of 48 nodes, an owner then had up to 18 peers instead of 16.
+- A machine that cannot carry its followers' 58% is not helped by handovers.
+- The hot volume itself is limited by its depth and its round trips. Once its node owns little else, that node's carried share is the volume's.
