@@ -44,6 +44,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Placement, rebalancing and the pace of moves](placement.md)
 - [Failure domains, and how far a node's copies spread](failure-domains.md)
 - [Slow nodes](slow-nodes.md)
+- [Shedding load](load-shedding.md)
 - [Successive failures and overload](successive-failures.md)
 - [Copies on full nodes, unreachable successors and busy peers](lost-copies.md)
 - [One reconciler for a group's followers](reconciler.md)

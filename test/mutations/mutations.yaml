@@ -2425,9 +2425,12 @@
   package: ./internal/coordinator
   test: TestGroupThatWouldMakeAnyNodeHotStays
   edits:
-    - file: internal/coordinator/placement/hot_nodes.go
-      old: "s.traffic[mirror]+s.getTraffic(g) >"
-      new: "s.traffic[mirror] >"
+    - file: internal/coordinator/placement/work.go
+      old: "s.work[mirror]+work >"
+      new: "s.work[mirror] >"
+    - file: internal/coordinator/placement/work.go
+      old: "s.work[n]-work < plan.minWork"
+      new: "false"
 - name: short-burst-moves-groups
   rule: A node is hot only after a minute
   package: ./internal/coordinator
@@ -2764,8 +2767,8 @@
   test: TestSaturatedNodesExchangeTheirExcessOnlyOnce
   edits:
     - file: internal/coordinator/placement/overload.go
-      old: "now + saturationExpiry"
-      new: "now"
+      old: "if !s.hasShed {"
+      new: "if true {"
 - name: long-fetch-is-protected
   rule: A volume is protected only if it would recover within two minutes
   test: TestProtectedVolumeRecoversInTimeAfterLongStandbyOutage
@@ -4600,6 +4603,14 @@
     - file: internal/coordinator/health/contention.go
       old: "!arePeersBusy && !sample.HasRelievedPeer"
       new: "arePeersBusy || !sample.HasRelievedPeer"
+- name: probation-spares-second-node
+  rule: A node on probation counts for the limit of slow nodes
+  package: ./internal/coordinator
+  test: TestOnlyASevereFaultEmptiesASecondNodeDuringAProbation
+  edits:
+    - file: internal/coordinator/node_health.go
+      old: "probationCount++"
+      new: "probationCount += 0"
 - name: steal-empties-second-node
   rule: A node with CPU steal keeps its groups while another node of its region is on probation
   test: TestStealEmptiesOnlyOneNodeOfARegion
@@ -4816,7 +4827,7 @@
       old: "\tp.requireSecondCopy()\n"
       new: ""
 - name: slow-node-without-probation
-  rule: A node that was slow gets its groups back only after rebuild_delay
+  rule: A node that is slow repeatedly gets its groups back only after rebuild_delay
   package: ./internal/coordinator
   test: TestNodeThatIsSlowOnlyUnderLoadGetsItsGroupsBackAfterProbation
   edits:
