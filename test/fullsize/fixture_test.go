@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/vfs"
+	"github.com/epochvol/epochvol/test/diskmodel"
 )
 
 const (
@@ -38,6 +39,7 @@ type volume struct {
 type fixture struct {
 	tb          testing.TB
 	filesystem  *datalessFilesystem
+	disk        *diskmodel.Disk
 	options     store.Options
 	store       *store.Store
 	maintenance sync.WaitGroup
@@ -71,8 +73,9 @@ func newFixture(tb testing.TB, volumeSizes ...uint64) *fixture {
 		f.volumes = append(f.volumes, v)
 		f.blockCount += len(v.tags)
 	}
+	f.disk = &diskmodel.Disk{Filesystem: f.filesystem}
 	f.options = store.Options{
-		Filesystem: f.filesystem, Directory: tb.TempDir(),
+		Filesystem: f.disk, Directory: tb.TempDir(),
 		CapacityBytes:    uint64(f.blockCount) * blockBytes * 100 / fillPercent,
 		IndexMemoryBytes: max(uint64(float64(f.blockCount)**indexBytesPerBlock), 1<<20),
 	}
@@ -167,6 +170,13 @@ func (f *fixture) appendRecord(v *volume, record *store.Record) {
 }
 
 func (f *fixture) writeBlocks(v *volume, block, blockCount int) {
+	f.appendBlocks(v, block, blockCount)
+	if f.writtenCount-f.committedCount >= commitBlockCount {
+		f.commitWrites()
+	}
+}
+
+func (f *fixture) appendBlocks(v *volume, block, blockCount int) {
 	first := f.random.IntN(dataTagCount)
 	f.appendRecord(v, &store.Record{
 		Kind: store.KindWrite, Offset: uint64(block) * blockBytes, Length: uint64(blockCount) * blockBytes,
@@ -177,9 +187,6 @@ func (f *fixture) writeBlocks(v *volume, block, blockCount int) {
 		v.tags[block+index] = byte(1 + (first+index)%dataTagCount)
 	}
 	f.writtenCount += blockCount
-	if f.writtenCount-f.committedCount >= commitBlockCount {
-		f.commitWrites()
-	}
 }
 
 func (f *fixture) commitWrites() {
