@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
 )
 
 // A store that has been unchanged for idleStoreInterval gets no step until it changes, or for that
@@ -22,24 +23,22 @@ func (e *Engine) startMaintenance() {
 }
 
 // runCollector collects garbage in turn with the clients' reads. While collection is behind, the
-// writers depend on it, so it waits for no turn and keeps a second task running.
+// writers depend on it, so it waits for no turn and keeps a task running for each stage.
 func (e *Engine) runCollector(task *eventloop.Task) {
-	hasSecondTask := false
+	taskCount := 1
 	e.failStore(e.repeatStep(task, e.store.RunGarbageCollectionStep, e.sleepUntilThrottled, func() {
 		if !e.store.IsCollectionBehind() {
 			e.awaitReadTurn(task, maintenanceStepBytes)
 			return
 		}
-		if hasSecondTask {
-			return
+		for ; taskCount < store.CollectionStageCount; taskCount++ {
+			e.scheduler.SpawnTask(func(task *eventloop.Task) {
+				if err := e.collectWhileBehind(task); err != nil {
+					e.failStore(err)
+				}
+				taskCount--
+			})
 		}
-		hasSecondTask = true
-		e.scheduler.SpawnTask(func(task *eventloop.Task) {
-			if err := e.collectWhileBehind(task); err != nil {
-				e.failStore(err)
-			}
-			hasSecondTask = false
-		})
 	}))
 }
 

@@ -58,13 +58,13 @@ func (w *workload) locateBlock(index uint64) (GroupID, uint64) {
 func startMaintenance(s *Store) (stopMaintenance func()) {
 	var workers sync.WaitGroup
 	var isDone atomic.Bool
-	runSecondStep := func() (bool, error) {
+	runExtraStep := func() (bool, error) {
 		if !s.IsCollectionBehind() {
 			return false, nil
 		}
 		return s.RunGarbageCollectionStep()
 	}
-	for _, runStep := range []func() (bool, error){s.RunIndexStep, s.RunGarbageCollectionStep, runSecondStep} {
+	for _, runStep := range []func() (bool, error){s.RunIndexStep, s.RunGarbageCollectionStep, runExtraStep, runExtraStep} {
 		workers.Go(func() {
 			for !isDone.Load() {
 				if hasMoreWork, _ := runStep(); !hasMoreWork { // The next CommitMutations reports any failure.

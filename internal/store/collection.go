@@ -12,9 +12,12 @@ import (
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
-// A step of garbage collection has two stages. The first, under collectionMutex, reads live blocks and
-// assigns free slots to them. The second, under copyMutex, writes and installs their copies. Two callers
-// can therefore overlap the first stage of one step with the second stage of the previous one.
+// A step of garbage collection has three stages. The first, under collectionMutex, reads live blocks and
+// assigns free slots to them. The second, under copyMutex, writes their copies. The third, under
+// maintenanceMutex, installs those. Several callers therefore overlap the stages of consecutive steps.
+
+// CollectionStageCount is the number of goroutines that garbage collection can use.
+const CollectionStageCount = 3
 
 const (
 	// minStepBytes is how much one step copies, in several requests, unless its requests are larger.
@@ -26,6 +29,7 @@ const (
 // collectionState is guarded by Store.collectionMutex.
 type collectionState struct {
 	victim *segment.Segment
+	liveSnapshot
 	// candidates is the blocks of a victim with frames that are not yet examined.
 	candidates, candidateBuffer []log.StoredBlock
 	// pageOffset is where the examination of a victim with pages continues.
@@ -38,17 +42,47 @@ type collectionState struct {
 	relocation    relocation
 }
 
+func (c *collectionState) startVictim(victim *segment.Segment) {
+	c.victim, c.candidates, c.pageOffset = victim, nil, 0
+}
+
 // RunGarbageCollectionStep copies live blocks out of a segment with much garbage, and creates or
 // removes spare segment files. Call it about every 20 ms, and again at once while it returns true.
-// While IsCollectionBehind, a second goroutine should call it too.
+// While IsCollectionBehind, CollectionStageCount goroutines should call it.
 func (s *Store) RunGarbageCollectionStep() (hasMoreWork bool, err error) {
 	hasMoreWork, err = s.startCollectionStep()
-	// Any other holder of copyMutex finishes the pending relocation, while this caller starts the next.
+	// Any other holder of copyMutex writes the pending relocation, while this caller starts the next.
 	if err == nil && s.copyMutex.TryLock() {
-		defer s.copyMutex.Unlock()
-		err = s.finishPendingRelocation()
+		err = s.writePendingCopies()
+		s.copyMutex.Unlock()
 	}
-	return hasMoreWork && err == nil, err
+	if err == nil {
+		err = s.finishCollectionStep(hasMoreWork && s.IsCollectionBehind())
+	}
+	return (hasMoreWork || s.queue.retries.countItems() > 0) && err == nil, err
+}
+
+// finishCollectionStep is the third stage. If canDefer, it leaves that to any other holder of
+// maintenanceMutex, or to a later step.
+func (s *Store) finishCollectionStep(canDefer bool) error {
+	switch writtenCount := s.queue.written.countItems(); {
+	case writtenCount == 0:
+		return nil
+	case !canDefer || writtenCount >= maxWrittenCount:
+		s.maintenanceMutex.Lock()
+	case !s.maintenanceMutex.TryLock():
+		return nil
+	}
+	defer s.maintenanceMutex.Unlock()
+	return s.updateAppliedState(func() error {
+		if err := s.serveCollectionQueue(); err != nil {
+			return err
+		}
+		if err := s.writeDueCheckpoint(); err != nil {
+			return err
+		}
+		return s.limitIndexMemory()
+	})
 }
 
 // IsCollectionBehind reports whether the deficit permits garbage collection more than its minimum
@@ -57,7 +91,7 @@ func (s *Store) IsCollectionBehind() bool {
 	return s.getMaintenanceRequestBytes() > segment.BackgroundRequestBytes
 }
 
-// startCollectionStep is the first stage. It leaves the second to the next call of runAfterCopies.
+// startCollectionStep is the first stage. It leaves the second to the next call of writePendingCopies.
 func (s *Store) startCollectionStep() (hasMoreWork bool, err error) {
 	s.collectionMutex.Lock()
 	defer s.collectionMutex.Unlock()
@@ -83,12 +117,16 @@ func (s *Store) startCollectionStep() (hasMoreWork bool, err error) {
 
 func (s *Store) collectGarbage() (hasMoreWork bool, err error) {
 	c := &s.collection
-	previousVictim, canProceed := c.victim, false
-	err = s.runMaintenance(func() error {
-		// The pending relocation may still take some of the free segments.
-		canProceed = !s.isCheckpointDue(false) && s.prepareVictim(s.countReservedSegments())
-		return nil
-	})
+	previousVictim := c.victim
+	canProceed := s.takePlannedVictim()
+	if !canProceed {
+		err = s.runMaintenance(func() error {
+			err := s.serveCollectionQueue()
+			// The pending relocation may still take some of the free segments.
+			canProceed = err == nil && !s.isCheckpointDue(false) && s.prepareVictim(s.countReservedSegments())
+			return err
+		})
+	}
 	if err == nil && !canProceed {
 		err = s.runAfterCopies(func() (err error) {
 			canProceed, hasMoreWork, err = s.prepareExclusiveStep()
@@ -145,8 +183,13 @@ func (s *Store) prepareVictim(reservedCount int64) (canProceed bool) {
 	if s.pool.GetFreeCount() <= reservedCount {
 		return false
 	}
+	for c.victim == nil && s.queue.victims.countItems() > 0 {
+		if planned, _ := s.queue.victims.popItem(); !planned.IsEmpty() {
+			c.startVictim(planned.Segment)
+		}
+	}
 	if c.victim == nil {
-		c.victim, c.candidates, c.pageOffset = s.selectVictim(s.options.SegmentBytes/2), nil, 0
+		c.startVictim(s.selectVictim(s.options.SegmentBytes / 2))
 	}
 	if c.victim == nil && s.getFreeDeficit() > 0 {
 		// Pages cost more to copy than blocks. But the limits count them once, so they must not keep twice their size.
@@ -155,7 +198,7 @@ func (s *Store) prepareVictim(reservedCount int64) (canProceed bool) {
 	if c.victim == nil {
 		return false
 	}
-	c.victim.IsCollected = true
+	c.liveSnapshot = s.captureLiveBlocks(c.victim)
 	s.setCollectionBlocked(false)
 	return true
 }
@@ -166,7 +209,7 @@ func (s *Store) setCollectionBlocked(isBlocked bool) {
 	s.space.isExhausted.Store(isBlocked && !s.hasDeferredIndexWork())
 }
 
-// selectVictim returns the segment that frees the most space for each byte copied, weighted by
+// selectVictim sets IsCollected of the segment that frees the most space for each byte copied, weighted by
 // its age: garbage in an old segment grows slowly, so waiting gains little. A segment of pages
 // qualifies up to maxLivePageBytes.
 func (s *Store) selectVictim(maxLivePageBytes uint64) (victim *segment.Segment) {
@@ -189,6 +232,9 @@ func (s *Store) selectVictim(maxLivePageBytes uint64) (victim *segment.Segment) 
 		if score := float64(segmentBytes-candidate.LiveBytes) / float64(candidate.LiveBytes) * math.Sqrt(age); score > bestScore {
 			victim, bestScore = candidate, score
 		}
+	}
+	if victim != nil {
+		victim.IsCollected = true
 	}
 	return victim
 }

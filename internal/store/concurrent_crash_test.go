@@ -94,7 +94,7 @@ func TestCrashDuringConcurrentCollection(t *testing.T) {
 			return checkRecentBlocks(s, writtenBlocks, appendedCount.Load(), random.Uint64N(blockCount-readBlockCount))
 		})
 		startWorker(func() error { _, err := s.RunIndexStep(); return err })
-		for range 2 {
+		for range CollectionStageCount {
 			startWorker(func() error { _, err := s.RunGarbageCollectionStep(); return err })
 		}
 		startWorker(func() error {

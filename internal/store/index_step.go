@@ -66,6 +66,9 @@ func (s *Store) runIndexWork() (hasMoreWork bool, err error) {
 		if err := s.rebuildBitmaps(); err != nil {
 			return err
 		}
+		if err := s.serveCollectionQueue(); err != nil {
+			return err
+		}
 		if err := s.writeDueCheckpoint(); err != nil {
 			return err
 		}

@@ -31,6 +31,19 @@ func (l *overwriteLoad) runOverlappedSteps(t *testing.T, injectFault func(vfs.Op
 	return hadTwoVictims
 }
 
+// continueAfterCrash checks the store and its recovery from crashed, which then replaces it.
+func (l *overwriteLoad) continueAfterCrash(t *testing.T, crashed *vfs.Memory) {
+	options := l.store.options
+	l.filesystem, options.Filesystem = crashed, crashed
+	recovered := openStore(t, options)
+	for _, s := range []*Store{l.store, recovered} {
+		requireBlocks(t, s, 0, l.expected)
+		checkAccounting(t, s)
+		checkBlockLists(t, s, len(l.expected)/BlockSizeBytes)
+	}
+	l.store = recovered
+}
+
 func TestOverlappedCollectionSurvivesPowerLoss(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, max(getSeedCount()/4, 2), func(t *testing.T, seed uint64) {
@@ -48,15 +61,7 @@ func TestOverlappedCollectionSurvivesPowerLoss(t *testing.T) {
 			for crashed == nil {
 				hadTwoVictims = l.runOverlappedSteps(t, injectCrash) || hadTwoVictims
 			}
-			options := l.store.options
-			l.filesystem, options.Filesystem = crashed, crashed
-			recovered := openStore(t, options)
-			for _, s := range []*Store{l.store, recovered} {
-				requireBlocks(t, s, 0, l.expected)
-				checkAccounting(t, s)
-				checkBlockLists(t, s, len(l.expected)/BlockSizeBytes)
-			}
-			l.store = recovered
+			l.continueAfterCrash(t, crashed)
 		}
 		if !hadTwoVictims {
 			t.Fatal("no step selected a victim while the previous one had pending copies")

@@ -18,12 +18,16 @@ type relocation struct {
 	// nextOffset is where the victim's next relocation starts, or 0 if this is its last.
 	nextOffset   uint64
 	requestBytes int
-	reads        []blockRead
-	buffer       []byte
-	moves        []referenceMove
-	// copies has the new locations of the reads. Those in slotWrites come first.
+	// isRetry means that an earlier relocation has reported the progress of these blocks.
+	isRetry bool
+	// reads is sorted by location. copiedReads omits those that seemed to be overwritten.
+	reads, copiedReads []blockRead
+	buffer             []byte
+	// copies has the new locations of copiedReads. Those in slotWrites come first.
 	copies     []log.BlockReference
 	slotWrites []slotWrite
+	// extents are those of the other copies, in cold segments.
+	extents []log.Extent
 	// finishedTargets get no copies of a later relocation.
 	finishedTargets []*segment.Segment
 }
@@ -97,7 +101,7 @@ func (s *Store) listCandidatesFromIndex() error {
 }
 
 // startRelocation reads at most stepBytes of the victim's next live blocks, and makes them the
-// pending relocation once the previous one is installed.
+// pending relocation once the previous one is written.
 func (s *Store) startRelocation(stepBytes, requestBytes int) error {
 	c, r := &s.collection, &s.collection.relocation
 	r.victim, r.nextOffset, r.requestBytes = c.victim, 0, requestBytes
@@ -112,9 +116,7 @@ func (s *Store) startRelocation(stepBytes, requestBytes int) error {
 	for index := range r.reads { // The expected checksums are in the index. See installCopies.
 		r.reads[index].Checksum = codec.ComputeUncachedChecksum(getBlockData(r.buffer, r.reads[index].bufferIndex))
 	}
-	if err := s.runMaintenance(s.discardOverwrittenBlocks); err != nil {
-		return err
-	}
+	s.selectCopiedReads(r)
 	if err := s.assignFreeSlots(r); err != nil {
 		return err
 	}
@@ -124,10 +126,13 @@ func (s *Store) startRelocation(stepBytes, requestBytes int) error {
 	} else {
 		c.victim = nil
 	}
-	return s.runAfterCopies(func() error {
-		c.relocation, s.copying.relocation = s.copying.relocation, c.relocation
-		return nil
-	})
+	s.copyMutex.Lock()
+	defer s.copyMutex.Unlock()
+	if err := s.writePendingCopies(); err != nil {
+		return err
+	}
+	c.relocation, s.copying.relocation = s.copying.relocation, c.relocation
+	return nil
 }
 
 // selectLiveBlocks sets the relocation's reads to at most stepBytes of the victim's next live blocks.
@@ -135,8 +140,8 @@ func (s *Store) selectLiveBlocks(stepBytes int) error {
 	c, r := &s.collection, &s.collection.relocation
 	maxCount := stepBytes/BlockSizeBytes - 1 // With its header, a step of 1 MiB fills one frame.
 	minCount := maxCount - segment.BitmapGroupBlockCount + 1
-	for r.reads = r.reads[:0]; len(c.candidates) > 0 && len(r.reads) < minCount; {
-		if err := s.runMaintenance(func() error { return s.examineCandidates(minCount) }); err != nil {
+	for r.reads = make([]blockRead, 0, min(maxCount, len(c.candidates))); len(c.candidates) > 0 && len(r.reads) < minCount; {
+		if err := s.examineCandidates(minCount); err != nil {
 			return err
 		}
 	}
@@ -161,13 +166,13 @@ func (s *Store) examineCandidates(minCount int) error {
 			segment: c.victim, checkpointCount: s.counters.checkpointCount.Load(),
 		})
 	}
-	hasBitmap, deletedVolumes := c.victim.HasExactBitmap(), s.listDeletedVolumes()
+	hasBitmap := c.liveBlocks != nil
 	for len(c.candidates) > 0 && len(r.reads)+len(uncertain) < minCount && len(uncertain) < foldChunkBlockCount {
 		group := c.candidates[0].Location.GetBitmapGroup()
 		for ; len(c.candidates) > 0 && c.candidates[0].Location.GetBitmapGroup() == group; c.candidates = c.candidates[1:] {
 			switch block := c.candidates[0]; {
-			case hasBitmap && !c.victim.LiveBlocks.IsLive(block.Location):
-			case hasBitmap && !deletedVolumes[volumeKey{block.Group, block.Volume}]:
+			case hasBitmap && !c.liveBlocks.IsLive(block.Location):
+			case hasBitmap && !c.deletedVolumes[volumeKey{block.Group, block.Volume}]:
 				addRead(block)
 			default:
 				uncertain = append(uncertain, block)
@@ -177,17 +182,19 @@ func (s *Store) examineCandidates(minCount int) error {
 	if len(uncertain) == 0 {
 		return nil
 	}
-	err := s.findReferences(uncertain, func(blockIndex int, found heldReference) {
-		if found.Location == uncertain[blockIndex].Location {
-			addRead(uncertain[blockIndex])
+	return s.runMaintenance(func() error {
+		err := s.findReferences(uncertain, func(blockIndex int, found heldReference) {
+			if found.Location == uncertain[blockIndex].Location {
+				addRead(uncertain[blockIndex])
+			}
+		})
+		if err != nil {
+			return err
 		}
+		sortReads(r.reads)
+		r.reads = slices.Compact(r.reads)
+		return s.limitIndexMemory()
 	})
-	if err != nil {
-		return err
-	}
-	sortReads(r.reads)
-	r.reads = slices.Compact(r.reads)
-	return s.limitIndexMemory()
 }
 
 type volumeKey struct {
@@ -207,65 +214,18 @@ func (s *Store) listDeletedVolumes() map[volumeKey]bool {
 	return volumes
 }
 
-// verifyBitmapGroup returns the number of reads in the bitmap group of the first one. isVerified means
-// that they include all live blocks of that group, with the checksums that their references have.
-func verifyBitmapGroup(victim *segment.Segment, reads []blockRead) (count int, isVerified bool) {
-	hasBitmap, first, sum := victim.HasExactBitmap(), reads[0].Location, uint32(0)
-	for ; count < len(reads) && reads[count].Location.GetBitmapGroup() == first.GetBitmapGroup(); count++ {
-		if read := &reads[count]; hasBitmap && victim.LiveBlocks.IsLive(read.Location) {
-			sum += segment.HashChecksum(read.Location, read.Checksum)
-		}
-	}
-	return count, hasBitmap && sum == victim.LiveBlocks.GetSum(first)
-}
-
-// visitLiveReads calls visit with the index of each of r.reads that can be live, and whether the bitmap
-// verifies it. A verified block has the checksum that was read, and one reference outside deleted trees.
-func (s *Store) visitLiveReads(r *relocation, visit func(readIndex int, isVerified bool)) {
-	deletedVolumes := s.listDeletedVolumes()
-	for readIndex := 0; readIndex < len(r.reads); {
-		count, isGroupVerified := verifyBitmapGroup(r.victim, r.reads[readIndex:])
-		for endIndex := readIndex + count; readIndex < endIndex; readIndex++ {
-			read := &r.reads[readIndex]
-			if !isGroupVerified || r.victim.LiveBlocks.IsLive(read.Location) {
-				visit(readIndex, isGroupVerified && !deletedVolumes[volumeKey{read.Group, read.Volume}])
+// selectCopiedReads omits the reads that buffered updates have overwritten, which installCopies frees
+// instead. They had to be read, because the bitmap's sums include their checksums.
+func (s *Store) selectCopiedReads(r *relocation) {
+	r.copiedReads = make([]blockRead, 0, len(r.reads))
+	for chunk := range slices.Chunk(r.reads, foldChunkBlockCount) {
+		s.indexMutex.RLock()
+		for _, read := range chunk {
+			t := s.applied.replicas[read.Group].findTree(read.Volume)
+			if s.collection.liveBlocks == nil || t == nil || !t.IsOverwritten(read.Block, read.Sequence) {
+				r.copiedReads = append(r.copiedReads, read)
 			}
 		}
+		s.indexMutex.RUnlock()
 	}
-}
-
-// discardOverwrittenBlocks frees, instead of copying, the reads that buffered updates have overwritten.
-// They had to be read, because the bitmap's sums include their checksums.
-func (s *Store) discardOverwrittenBlocks() error {
-	r := &s.collection.relocation
-	r.moves = r.moves[:0]
-	s.visitLiveReads(r, func(readIndex int, isVerified bool) {
-		if !isVerified {
-			return
-		}
-		found := s.findOnlyReference(&r.reads[readIndex])
-		if found.tree != nil && found.tree.IsOverwritten(found.Block, found.Sequence) {
-			r.moves = append(r.moves, referenceMove{found, index.DiscardLocation})
-		}
-	})
-	if err := s.moveReferences(r.moves); err != nil {
-		return err
-	}
-	err := s.limitIndexMemory()
-	if r.victim.HasExactBitmap() {
-		r.reads = slices.DeleteFunc(r.reads, func(read blockRead) bool { return !r.victim.LiveBlocks.IsLive(read.Location) })
-	}
-	return err
-}
-
-// findOnlyReference takes a block that has exactly one reference, which is not in a deleted tree.
-func (s *Store) findOnlyReference(read *blockRead) heldReference {
-	t := s.applied.replicas[read.Group].findTree(read.Volume)
-	reference := heldReference{BlockIdentity: read.BlockIdentity, BlockReference: read.BlockReference, tree: t}
-	s.findEntryReferences(read.BlockIdentity, func(found heldReference) {
-		if found.Location == read.Location {
-			reference = found
-		}
-	})
-	return reference
 }

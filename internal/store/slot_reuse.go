@@ -60,18 +60,19 @@ func (s *Store) selectReuseTargets() {
 		freeBytes += g.LengthBytes - g.LiveBytes
 		s.applied.reuseTargets = append(s.applied.reuseTargets, reuseTarget{g, g.LiveBlocks.CloneBitmap()})
 	}
+	s.space.hasReuseTargets.Store(len(s.applied.reuseTargets) > 0)
 }
 
-// assignFreeSlots sets the copies and the slotWrites of r for as many of its reads as targets have room for.
+// assignFreeSlots sets the copies and the slotWrites of r for as many of its copiedReads as targets have room for.
 func (s *Store) assignFreeSlots(r *relocation) error {
 	c := &s.collection
-	r.copies, r.slotWrites = r.copies[:0], nil
-	for len(r.copies) < len(r.reads) {
+	r.copies, r.slotWrites = make([]log.BlockReference, 0, len(r.copiedReads)), nil
+	for len(r.copies) < len(r.copiedReads) {
 		if err := s.openTarget(); err != nil || c.slotWriter == nil {
 			return err
 		}
-		for len(r.copies) < len(r.reads) && !c.slotWriter.IsFull() {
-			read := &r.reads[len(r.copies)]
+		for len(r.copies) < len(r.copiedReads) && !c.slotWriter.IsFull() {
+			read := &r.copiedReads[len(r.copies)]
 			address := c.slotWriter.AddBlock(read.BlockIdentity, getBlockData(r.buffer, read.bufferIndex))
 			r.copies = append(r.copies, log.BlockReference{Location: address})
 		}
@@ -86,31 +87,40 @@ func (s *Store) openTarget() error {
 	c := &s.collection
 	for c.slotWriter == nil || c.slotWriter.IsFull() {
 		c.slotWriter = nil
-		var target reuseTarget
-		err := s.runMaintenance(func() error {
-			target = s.takeTarget()
-			return nil
-		})
+		target, err := s.takeTarget()
 		if err != nil || target.Segment == nil {
 			return err
 		}
+		c.openTargets = append(c.openTargets, target.Segment)
 		c.slotWriter = s.createSlotWriter(target)
 	}
 	return nil
 }
 
-// takeTarget needs maintenanceMutex. It returns the zero value if no target remains.
-func (s *Store) takeTarget() reuseTarget {
+// takeTarget returns the zero value if no target remains.
+func (s *Store) takeTarget() (target reuseTarget, err error) {
+	target, isPlanned := s.queue.targets.popItem()
+	if !isPlanned && s.space.hasReuseTargets.Load() {
+		err = s.runMaintenance(func() error {
+			target = s.reserveTarget()
+			return nil
+		})
+	}
+	return target, err
+}
+
+// reserveTarget needs maintenanceMutex. It returns the zero value if no target remains.
+func (s *Store) reserveTarget() reuseTarget {
 	for len(s.applied.reuseTargets) > 0 {
 		target := s.applied.reuseTargets[0]
 		s.applied.reuseTargets = s.applied.reuseTargets[1:]
 		if s.canBecomeTarget(target.Segment) {
 			target.IsTarget = true
 			target.ReuseCheckpoint.Store(s.counters.checkpointCount.Load())
-			s.collection.openTargets = append(s.collection.openTargets, target.Segment)
 			return target
 		}
 	}
+	s.space.hasReuseTargets.Store(false)
 	return reuseTarget{}
 }
 
@@ -179,11 +189,15 @@ func (s *Store) closeTargets(targets []*segment.Segment) {
 func (s *Store) closeAllTargets() {
 	s.collection.slotWriter = nil
 	s.closeTargets(s.takeFinishedTargets())
+	for s.queue.targets.countItems() > 0 {
+		planned, _ := s.queue.targets.popItem()
+		s.closeTargets([]*segment.Segment{planned.Segment})
+	}
 }
 
 // closeIdleTargets lets an idle store reclaim the target that it will not finish.
 func (s *Store) closeIdleTargets() error {
-	if len(s.collection.openTargets) == 0 || !s.space.isIdle.Load() || s.getCollectionDeficit() > 0 {
+	if len(s.collection.openTargets)+s.queue.targets.countItems() == 0 || !s.space.isIdle.Load() || s.getCollectionDeficit() > 0 {
 		return nil
 	}
 	return s.runMaintenance(func() error {

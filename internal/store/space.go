@@ -111,6 +111,8 @@ type spaceGauges struct {
 	isIdle, hasSmallCommits, isLogSegmentHalfFull atomic.Bool
 	// isRebuilding is the result of isRebuildingBitmaps.
 	isRebuilding atomic.Bool
+	// hasReuseTargets is false if reserveTarget would find none.
+	hasReuseTargets atomic.Bool
 }
 
 func (g *spaceGauges) addUnappliedMutation(m *mutation) {

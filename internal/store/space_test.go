@@ -90,7 +90,9 @@ func TestFullStoreKeepsWorkingAndRecovers(t *testing.T) {
 			t.Fatalf("spaceState=%d after a trim, usage=%+v", s.GetSpaceState(), s.GetUsage())
 		}
 		s.DeleteReplica(1)
-		if pollUntilIdle(t, s); s.GetUsage().DiskBytes > 6*s.options.SegmentBytes {
+		pollUntilIdle(t, s)
+		fileCount := 3 + uint64(max(s.countRequiredSpareFiles(), logSpareFileCount)) // The open segments, and the spare files.
+		if fileCount > 3+minSpareFileCount || s.GetUsage().DiskBytes >= (fileCount+1)*s.options.SegmentBytes {
 			t.Fatalf("usage=%+v after deleting everything", s.GetUsage())
 		}
 	}

@@ -10,8 +10,8 @@
 // A write passes through mutation.go and replica.go (the current state), commit.go and the package log,
 // index_step.go, apply.go and insertion.go (the index) and checkpoint.go. A read passes through read.go or
 // read_async.go, view.go (a consistent state), overlay.go (the tail), package index and read_plan.go
-// (the disk). Space is accounting.go, space.go (the thresholds), collection.go, relocation.go,
-// relocation_write.go and the package segment.
+// (the disk). Space is accounting.go, space.go (the thresholds), collection.go,
+// collection_queue.go, relocation.go, relocation_write.go, relocation_install.go and the package segment.
 //
 // Locks are acquired in the order of their declaration in Store. Mutations and non-blocking
 // queries take only Store.mutex, which is never held during I/O.
@@ -72,6 +72,8 @@ type Store struct {
 	// under the read lock is in a segment that has not been released. It is not held during I/O,
 	// except by the last attempt of lookUpBlocks.
 	indexMutex indexMutex
+
+	queue collectionQueue
 
 	mark logMarkState
 
@@ -222,6 +224,11 @@ func (s *Store) failStore(err error) error {
 func (s *Store) runMaintenance(update func() error) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
+	return s.updateAppliedState(update)
+}
+
+// updateAppliedState is runMaintenance for the holder of maintenanceMutex.
+func (s *Store) updateAppliedState(update func() error) error {
 	if err := s.getFailure(); err != nil {
 		return err
 	}

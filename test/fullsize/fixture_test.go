@@ -99,14 +99,16 @@ func (f *fixture) openStore() {
 	f.store = opened
 	f.maintenance.Go(func() { f.runMaintenance(&f.indexMutex, opened.RunIndexStep) })
 	f.maintenance.Go(func() { f.runMaintenance(&f.collectionMutex, opened.RunGarbageCollectionStep) })
-	f.maintenance.Go(func() {
-		f.runMaintenance(&f.collectionMutex, func() (bool, error) {
-			if !opened.IsCollectionBehind() {
-				return false, nil
-			}
-			return opened.RunGarbageCollectionStep()
+	for range store.CollectionStageCount - 1 {
+		f.maintenance.Go(func() {
+			f.runMaintenance(&f.collectionMutex, func() (bool, error) {
+				if !opened.IsCollectionBehind() {
+					return false, nil
+				}
+				return opened.RunGarbageCollectionStep()
+			})
 		})
-	})
+	}
 }
 
 func (f *fixture) runMaintenance(mutex *sync.RWMutex, runStep func() (bool, error)) {

@@ -1,0 +1,152 @@
+package store
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/segment"
+)
+
+// The writer of the applied state holds maintenanceMutex during the index's disk requests. Collection
+// that is behind does not wait for it, but exchanges work with it through a collectionQueue: the
+// writer selects victims and targets in advance, and installs the copies that have been written.
+
+const (
+	// maxPlannedBytes of victims, or 1/plannedCapacityDivisor of the capacity, last for one RunIndexStep.
+	maxPlannedBytes        = 64 << 20
+	plannedCapacityDivisor = 128
+	// With maxWrittenCount relocations in the queue, collection waits for their installation.
+	maxWrittenCount = 8
+)
+
+type collectionQueue struct {
+	// victims have IsCollected, and targets have IsTarget.
+	victims sharedQueue[plannedVictim]
+	targets sharedQueue[reuseTarget]
+	// written are installed in order, and leave the queue only afterwards.
+	written sharedQueue[*relocation]
+	// retries are the blocks that an installation could not replace.
+	retries sharedQueue[*relocation]
+}
+
+type plannedVictim struct {
+	*segment.Segment
+	liveSnapshot
+}
+
+// liveSnapshot selects the blocks to copy. It can be old, since a victim gains no live block and
+// installCopies verifies each copy.
+type liveSnapshot struct {
+	// liveBlocks is nil unless the victim had an exact bitmap.
+	liveBlocks     *segment.Bitmap
+	deletedVolumes map[volumeKey]bool
+}
+
+// captureLiveBlocks needs maintenanceMutex.
+func (s *Store) captureLiveBlocks(victim *segment.Segment) liveSnapshot {
+	if !victim.HasExactBitmap() {
+		return liveSnapshot{}
+	}
+	return liveSnapshot{victim.LiveBlocks.CloneBitmap(), s.listDeletedVolumes()}
+}
+
+// serveCollectionQueue needs maintenanceMutex, and an applied state between two commits.
+func (s *Store) serveCollectionQueue() error {
+	if err := s.installWrittenCopies(); err != nil {
+		return err
+	}
+	if s.publishSpaceGauges(); s.IsCollectionBehind() && !s.isRebuildingBitmaps() {
+		s.planCollection()
+	}
+	return nil
+}
+
+func (s *Store) installWrittenCopies() error {
+	for _, written := range s.queue.written.listItems() {
+		if err := s.installRelocation(written); err != nil {
+			return err
+		}
+		s.queue.written.popItem()
+	}
+	return nil
+}
+
+// planCollection adds victims to the queue, and targets for their live blocks.
+func (s *Store) planCollection() {
+	plannedBytes := min(s.getLimits().capacityBytes/plannedCapacityDivisor, maxPlannedBytes)
+	for s.queue.victims.countItems() < int(codec.DivideRoundingUp(plannedBytes, s.options.SegmentBytes)) {
+		victim := s.selectVictim(s.options.SegmentBytes / 2)
+		if victim == nil {
+			break
+		}
+		s.queue.victims.pushItem(plannedVictim{victim, s.captureLiveBlocks(victim)})
+	}
+	missingBytes := int64(0)
+	for _, victim := range s.queue.victims.listItems() {
+		missingBytes += int64(victim.LiveBytes)
+	}
+	for _, target := range s.queue.targets.listItems() {
+		missingBytes -= int64(target.LengthBytes - target.LiveBytes)
+	}
+	for missingBytes > 0 {
+		target := s.reserveTarget()
+		if target.Segment == nil {
+			return
+		}
+		s.queue.targets.pushItem(target)
+		missingBytes -= int64(target.LengthBytes - target.LiveBytes)
+	}
+}
+
+// takePlannedVictim is prepareVictim without maintenanceMutex, for collection that is behind.
+func (s *Store) takePlannedVictim() (canProceed bool) {
+	c := &s.collection
+	if !s.IsCollectionBehind() || s.pool.GetFreeCount() <= s.space.reservedCount.Load() {
+		return false
+	}
+	for c.victim == nil || c.victim.IsReleased.Load() {
+		planned, exists := s.queue.victims.popItem()
+		if !exists {
+			return false
+		}
+		c.startVictim(planned.Segment)
+		c.liveSnapshot = planned.liveSnapshot
+	}
+	return true
+}
+
+// sharedQueue is a first-in, first-out queue that is safe for concurrent use.
+type sharedQueue[T any] struct {
+	mutex sync.Mutex
+	items []T
+}
+
+func (q *sharedQueue[T]) pushItem(item T) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.items = append(q.items, item)
+}
+
+func (q *sharedQueue[T]) popItem() (item T, exists bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.items) == 0 {
+		return item, false
+	}
+	item = q.items[0]
+	q.items = slices.Delete(q.items, 0, 1)
+	return item, true
+}
+
+func (q *sharedQueue[T]) listItems() []T {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return slices.Clone(q.items)
+}
+
+func (q *sharedQueue[T]) countItems() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.items)
+}
