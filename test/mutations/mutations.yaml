@@ -964,7 +964,7 @@
   package: ./internal/store
   test: TestOneFaultyReadHasNoEffect
   edits:
-    - file: internal/store/relocation_write.go
+    - file: internal/store/relocation_install.go
       old: "return stored.Checksum == copiedChecksum"
       new: "return true"
 - name: bitmap-sum-unchecked
@@ -972,7 +972,7 @@
   package: ./internal/store
   test: TestBitmapDetectsAMisreadCopy
   edits:
-    - file: internal/store/relocation.go
+    - file: internal/store/relocation_install.go
       old: "hasBitmap && sum == victim.LiveBlocks.GetSum(first)"
       new: "hasBitmap"
 - name: pinned-version-discarded
@@ -2526,7 +2526,7 @@
   package: ./internal/store
   test: TestSlotReuseSurvivesPowerLoss
   edits:
-    - file: internal/store/relocation_write.go
+    - file: internal/store/relocation_install.go
       old: "written.target.NeedsSync = written.table, true"
       new: "written.target.NeedsSync = written.table, false"
 - name: pending-victim-is-selected
@@ -2535,7 +2535,23 @@
   test: TestOverlappedCollectionSurvivesPowerLoss
   edits:
     - file: internal/store/collection.go
-      old: "c.victim.IsCollected = true"
+      old: "victim.IsCollected = true"
+      new: ""
+- name: omitted-block-is-discarded
+  rule: A block without a copy is freed only if it is still overwritten at the installation
+  package: ./internal/store
+  test: TestOmittedBlockIsCopiedIfItStaysLive
+  edits:
+    - file: internal/store/relocation_install.go
+      old: "destination != index.DiscardLocation || isOverwritten(found)"
+      new: "true"
+- name: planned-target-is-unreserved
+  rule: A target in the queue of collection becomes no victim, and no second target
+  package: ./internal/store
+  test: TestQueuedCopiesSurvivePowerLoss
+  edits:
+    - file: internal/store/slot_reuse.go
+      old: "target.IsTarget = true"
       new: ""
 - name: read-ignores-slot-reuse
   rule: A read is repeated if its slot may have been reused since the lookup
