@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -14,14 +15,25 @@ func writeUninstalledCopies(t *testing.T, s *Store) {
 	requireNoError(t, s.writePendingCopies())
 }
 
+func hasPlannedVictimOfBlocks(s *Store) bool {
+	victims := s.queue.victims.listItems()
+	return len(victims) > 0 && !slices.ContainsFunc(victims, func(victim plannedVictim) bool { return victim.HoldsPages })
+}
+
 func TestCollectionRunsDuringARequestOfTheIndexStep(t *testing.T) {
 	t.Parallel()
 	l := startOverwriteLoad(t, 1)
 	s := l.store
-	for !s.IsCollectionBehind() {
+	for !s.IsCollectionBehind() || !hasPlannedVictimOfBlocks(s) {
+		if s.GetSpaceState() != SpaceAvailable {
+			t.Fatal("RunIndexStep has planned no victim for a store that throttles its writers")
+		}
 		l.commitOverwrites(t)
 		_, err := s.RunIndexStep()
 		requireNoError(t, err)
+		if next := s.collection.victim; next != nil && next.HoldsPages || s.queue.victims.countItems() > 0 && !hasPlannedVictimOfBlocks(s) {
+			settleStore(t, s) // Only the index can relocate pages.
+		}
 	}
 	relocatedBytes, result := s.GetUsage().RelocatedBytes, make(chan error, 1)
 
