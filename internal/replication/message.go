@@ -4,9 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/epochvol/epochvol/internal/blockio"
 	"github.com/epochvol/epochvol/internal/pool"
@@ -61,8 +60,9 @@ type Message struct {
 	SavedBytes int
 	// arrivalTime is set for a log batch.
 	arrivalTime time.Duration
-	// header shares no memory with buffer, and is never recycled.
+	// header shares no memory with buffer. DecodeMessage of decoder says which parts outlast the Message.
 	header  *wire.PeerMessage
+	decoder *wire.PeerDecoder
 	buffer  *pool.Buffer
 	payload []byte
 	// The items of a log batch or a source reply, with their parts of the payload.
@@ -75,7 +75,8 @@ var messages = pool.Pool[Message, *Message]{MaxIdleCount: 128}
 // ResetObject implements pool.Object.
 func (m *Message) ResetObject() {
 	m.buffer.ReleaseBuffer()
-	*m = Message{fragments: pool.ResetSlice(m.fragments, maxIdleFragmentCount)}
+	m.decoder.ResetDecoder()
+	*m = Message{decoder: m.decoder, fragments: pool.ResetSlice(m.fragments, maxIdleFragmentCount)}
 }
 
 const (
@@ -87,13 +88,15 @@ const (
 	maxIdleFragmentCount = 512
 )
 
+var headerBuffers = sync.Pool{New: func() any { return new(make([]byte, messagePrefixBytes)) }}
+
 // encodeMessage prepends header to payload, which may be nil, and returns the result.
 func encodeMessage(header *wire.PeerMessage, payload *pool.Vector) *pool.Vector {
-	buffer := pool.AllocateBuffer(messagePrefixBytes + proto.Size(header))
-	encoded := wire.MarshalAppend(buffer.Data[:messagePrefixBytes], header)
-	if len(encoded) != len(buffer.Data) {
-		panic(fmt.Sprintf("encode peer message: encodedBytes=%d, expected %d", len(encoded), len(buffer.Data)))
-	}
+	scratch := headerBuffers.Get().(*[]byte)
+	*scratch = wire.AppendPeerMessage((*scratch)[:messagePrefixBytes], header)
+	buffer := pool.CopyToBuffer(*scratch)
+	headerBuffers.Put(scratch)
+	encoded := buffer.Data
 	binary.LittleEndian.PutUint32(encoded, uint32(len(encoded)-messagePrefixBytes))
 	binary.LittleEndian.PutUint32(encoded[4:], store.ComputeChecksum(encoded[messagePrefixBytes:]))
 	if payload == nil {
@@ -115,8 +118,12 @@ func DecodeMessage(buffer *pool.Buffer) (*Message, error) {
 		return nil, errors.New("decode peer message: the header's checksum does not match")
 	}
 	message := messages.AllocateObject()
-	message.header, message.buffer, message.payload = &wire.PeerMessage{}, buffer, data[headerEnd:]
-	if err := proto.Unmarshal(data[messagePrefixBytes:headerEnd], message.header); err != nil {
+	message.buffer, message.payload = buffer, data[headerEnd:]
+	if message.decoder == nil {
+		message.decoder = &wire.PeerDecoder{}
+	}
+	var err error
+	if message.header, err = message.decoder.DecodeMessage(data[messagePrefixBytes:headerEnd]); err != nil {
 		return nil, fmt.Errorf("decode peer message: %w", err)
 	}
 	payload := payloadReader(message.payload)
