@@ -16,6 +16,8 @@ const (
 	maxReorderBytes = 64 << 20
 	// readBufferBytes lets one system call read many small chunks. Larger payloads bypass the buffer.
 	readBufferBytes = 16 << 10
+	// tlsReadBufferBytes replaces it above TLS, which buffers its own input.
+	tlsReadBufferBytes = 512
 )
 
 var (
@@ -30,6 +32,11 @@ type incomingMessage struct {
 	reservedChunks      [maxChunkCount / 64]uint64 // A bit set.
 	// savedBytes is what compression removed from the chunks that have arrived.
 	savedBytes int
+}
+
+// allocateMessageBuffer aligns the message's end, so that the store writes its blocks in place.
+func allocateMessageBuffer(header chunkHeader) *pool.Buffer {
+	return pool.AllocateEndAlignedBuffer(header.messageBytes)
 }
 
 // receiver assembles the chunks of all stripes. The stripe that completes the next message delivers it,
@@ -66,7 +73,8 @@ func (r *receiver) closeReceiver() {
 
 // reserveChunk returns the chunk's message. If allocating it would exceed maxReorderBytes, it waits or returns errReorderLimit.
 // The next message never waits. That prevents deadlock, because the first copies of its chunks precede later messages on their stripes.
-func (r *receiver) reserveChunk(header chunkHeader, shouldWait bool) (*incomingMessage, error) {
+// A new message retains wholeMessage as its buffer, unless that is nil.
+func (r *receiver) reserveChunk(header chunkHeader, wholeMessage *pool.Buffer, shouldWait bool) (*incomingMessage, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	requiredBytes := header.messageBytes + messageOverheadBytes
@@ -86,8 +94,11 @@ func (r *receiver) reserveChunk(header chunkHeader, shouldWait bool) (*incomingM
 	}
 	if message == nil {
 		message = &incomingMessage{
-			buffer:              pool.AllocateEndAlignedBuffer(header.messageBytes), // The store writes its blocks in place.
+			buffer:              wholeMessage.RetainBuffer(),
 			remainingChunkCount: countChunks(header.messageBytes, r.parameters.getChunkBytes()),
+		}
+		if wholeMessage == nil {
+			message.buffer = allocateMessageBuffer(header)
 		}
 		r.messages[header.messageNumber] = message
 		r.bufferedBytes += requiredBytes

@@ -2,12 +2,14 @@ package transport
 
 import (
 	"bufio"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/socketio"
 )
 
@@ -28,13 +30,19 @@ type stripeReader struct {
 	encodedHeader [headerBytes]byte
 	header        chunkHeader
 	payload       []byte
-	message       *incomingMessage
+	// wholeMessage replaces payload for a buffered chunk that is all of its message, which saves the copy.
+	wholeMessage *pool.Buffer
+	message      *incomingMessage
 }
 
 // readChunks reads one stripe until an error, and passes each valid header to observeHeader.
 func (r *receiver) readChunks(stripe io.Reader, handler *socketio.Handler, observeHeader func(chunkHeader)) error {
+	bufferBytes := readBufferBytes
+	if _, usesTLS := stripe.(*tls.Conn); usesTLS {
+		bufferBytes = tlsReadBufferBytes
+	}
 	s := &stripeReader{
-		receiver: r, input: bufio.NewReaderSize(stripe, readBufferBytes),
+		receiver: r, input: bufio.NewReaderSize(stripe, bufferBytes),
 		observeHeader: observeHeader, isBuffered: r.parameters.isCrossRegion,
 	}
 	s.expectBytes(s.encodedHeader[:], (*stripeReader).startChunk)
@@ -67,10 +75,17 @@ func (s *stripeReader) startChunk() (err error) {
 		return err
 	}
 	s.observeHeader(s.header)
-	if s.isBuffered {
+	var target []byte
+	switch {
+	case !s.isBuffered:
+	case s.header.payloadBytes == s.header.messageBytes:
+		s.wholeMessage = allocateMessageBuffer(s.header)
+		target = s.wholeMessage.Data
+	default:
 		s.payload = slices.Grow(s.payload[:0], s.header.payloadBytes)[:s.header.payloadBytes]
+		target = s.payload
 	}
-	s.expectBytes(s.payload, (*stripeReader).reserveChunk)
+	s.expectBytes(target, (*stripeReader).reserveChunk)
 	return nil
 }
 
@@ -83,7 +98,12 @@ func (s *stripeReader) reserveChunk() error {
 }
 
 func (s *stripeReader) storeChunk(shouldWait bool) (err error) {
-	s.message, err = s.receiver.reserveChunk(s.header, shouldWait)
+	s.message, err = s.receiver.reserveChunk(s.header, s.wholeMessage, shouldWait)
+	isStored := s.wholeMessage != nil
+	if !errors.Is(err, errReorderLimit) {
+		s.wholeMessage.ReleaseBuffer()
+		s.wholeMessage = nil
+	}
 	start, end := s.header.getRange(s.receiver.parameters.getChunkBytes())
 	var missing []byte
 	switch {
@@ -92,6 +112,7 @@ func (s *stripeReader) storeChunk(shouldWait bool) (err error) {
 		return nil
 	case err != nil:
 		return fmt.Errorf("chunk %+v: %w", s.header, err)
+	case isStored:
 	case s.header.flags&chunkFlagCompressed != 0:
 		err = decompressPayload(s.message.buffer.Data[start:end:end], s.payload)
 	case s.isBuffered:
