@@ -24,6 +24,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [The loss window on slow, overloaded links](slow-links.md)
 - [Stalled stripes and the loss window](stalled-stripes.md)
 - [Striped sessions between nodes](transport.md)
+- [Messages and packets between nodes](peer-messages.md)
 - [Compression between regions](compression.md)
 - [Bounding the recovery time](relay.md)
 - [A synchronous flush waits for a whole remote copy](remote-prefix.md)

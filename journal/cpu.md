@@ -115,7 +115,7 @@ In a run whose nodes took 150 µs a block, the WAN emulation and the controllers
 
 ## Not tried
 - **Kernel TLS.** The test kernel lacks it. It would remove the copies and use the processor's wider AES instructions.
-- **A codec without protobuf** for log batches and their replies. The whole library has about 2% of the profile, and a second encoder could omit a new field.
+- **A codec without protobuf** for log batches and their replies. The whole library has about 2% of the profile, and a second encoder could omit a new field. It was [built later](peer-messages.md).
 - **Fewer packets.** A block took about 1.7 packets of NBD, counting both directions and acknowledgements. A request and its reply were about one packet each, at an MTU of 65,535.
 
 ## Against 91abe14 on a quiet machine

@@ -48,8 +48,6 @@ const (
 	sharedMirrorBatchBytes = 256 << 10
 	// A stream with more than heavyStreamBytes unsent is a bulk load, not a few large writes.
 	heavyStreamBytes = 4 << 20
-	// A batch for another region waits this long for more records, unless a flush waits for it.
-	batchInterval = 10 * time.Millisecond
 
 	// DefaultMaxRetainedBytes is the default of Options.MaxRetainedBytes.
 	DefaultMaxRetainedBytes = 512 << 20

@@ -35,8 +35,9 @@ type sender struct {
 	// isYielding means that the link leaves its bandwidth to the older writes of regionBacklog.
 	isYielding bool
 	// isUrgent means that a client may be waiting for the ready streams.
-	isUrgent, isScheduled, isTimerSet bool
-	lastSendTime                      time.Duration
+	isUrgent, isScheduled bool
+	// timerDeadline is when the last timer of delayBatch expires.
+	lastSendTime, timerDeadline time.Duration
 
 	flow *flow.Link
 	// partialBytes is the whole size of the large records that are sent in part, for each size class.
@@ -208,15 +209,7 @@ func (s *sender) sendBatches(now time.Duration) {
 		}
 		s.link = s.peer.openLink(LaneLog)
 	}
-	if delay := s.lastSendTime + batchInterval - now; delay > 0 && s.peer.isRemote() && !s.isUrgent &&
-		s.flow.GetExposedBytes() < s.flow.GetInFlightBytes()+maxBatchBytes/2 {
-		if !s.isTimerSet {
-			s.isTimerSet = true
-			s.peer.engine.scheduler.PostAfter(delay, func() {
-				s.isTimerSet, s.isUrgent = false, true
-				s.scheduleSend()
-			})
-		}
+	if s.delayBatch(now) {
 		return
 	}
 	s.isUrgent = false

@@ -232,7 +232,7 @@ func (s *stream) enqueueStream() {
 		return
 	}
 	s.sendFlow.scheduleItem(&sender.ready, s.owner.group, s)
-	sender.isUrgent = sender.isUrgent || !s.isStarted || s.owner.group.summary.hasSynchronousVolume
+	sender.isUrgent = sender.isUrgent || !s.isStarted || s.owner.group.summary.hasSynchronousVolume && !s.isMirror()
 	sender.scheduleSend()
 }
 
