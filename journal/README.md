@@ -18,6 +18,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Small writes beside a volume's bulk writes](overtaking.md)
 - [Pacing bulk loads](bulk-pacing.md)
 - [Progress under overload](progress-under-overload.md)
+- [Late followers](late-followers.md)
 - [A budget from the peak rate](peak-budget.md)
 - [The loss window on real TCP](loss-window-on-real-tcp.md)
 - [One limit for a node's backlog](node-backlog-limit.md)

@@ -65,7 +65,7 @@ Failed attempts:
 - Hedging the groups that wait for a sequence. Stalls still reached 9.6 s.
 
 ## What remains
-If all followers in a region are delayed outside their stores, the owner cannot tell that from a queue on the path. The second row above shows that case. The followers would have to report their waits for a CPU.
+If all followers in a region are delayed outside their stores, the owner cannot tell that from a queue on the path. The second row above shows that case. [Late followers](late-followers.md) has since solved most of that.
 
 A link that needs over 5 s for one write of each busy volume cannot serve each of them in that time either. Writes above 2 MiB keep their own order.
 

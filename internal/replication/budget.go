@@ -17,6 +17,8 @@ func (o *owner) isWithinLossWindow(sequence store.Sequence, now time.Duration) b
 		return false
 	case sequence <= o.confirmed && o.getReplyDelay(now) >= maxPacingDelay:
 		return true
+	case sequence <= o.confirmed && o.standby.canCatchUpSoon(sequence, now):
+		return true
 	case sequence > o.confirmed && (!o.canEachFollowerStoreLog(now) || o.mustAwaitLateStandby(now)):
 		return false
 	case sequence > o.confirmed && (o.engine.isShuttingDown || isLargeRecord(&o.getEntry(sequence).record)):
@@ -39,6 +41,15 @@ func (o *owner) isWithinLossWindow(sequence store.Sequence, now time.Duration) b
 		return sequence <= o.confirmed || o.witness.hasBudgetFor(sequence, now)
 	}
 	return o.standby.hasBudgetFor(sequence, now) || o.witness.hasBudgetFor(sequence, now) && o.standby.takeCatchUpBytes(sequence)
+}
+
+// canCatchUpSoon reports whether the link delivers the log through sequence in about flow.StallTimeout.
+// A write that the other follower has confirmed then need not wait for this one. It accepts a nil stream.
+func (s *stream) canCatchUpSoon(sequence store.Sequence, now time.Duration) bool {
+	if s == nil || !s.isActive || s.end < s.owner.logStart || s.owner.getAgeAfter(s.end, now) >= flow.StallTimeout {
+		return false
+	}
+	return s.peer.sender.flow.CanPaceConfirmedLog(s.countUnsentBytes(sequence))
 }
 
 // hasBudgetFor reports whether this stream permits the acknowledgement of sequence, the next one.

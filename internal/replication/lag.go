@@ -65,6 +65,7 @@ func (o *owner) monitorLag(now time.Duration) {
 		o.reportBreach()
 	}
 	o.reopenStalledSessions(now)
+	o.startHedge(now)
 }
 
 // detectBreach runs at each tick, and before each confirmation.

@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"github.com/epochvol/epochvol/internal/replication/flow"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -28,6 +29,7 @@ type leaseState struct {
 	hasContact              bool
 	lastContactTime         time.Duration
 	roundTrip, minRoundTrip time.Duration
+	route                   flow.Route
 	// condition is what observePeers saw last.
 	condition peerCondition
 }
@@ -174,17 +176,31 @@ func (p *peer) applyGrant(grant *wire.LeaseGrant) {
 		p.receipt = grantReceipt{grant.GrantNanoseconds, now, e.scheduler.GetWallTime().UnixNano()}
 	}
 
-	p.roundTrip = max(now-sendTime, time.Microsecond)
-	if p.minRoundTrip == 0 || p.roundTrip < p.minRoundTrip {
-		p.minRoundTrip = p.roundTrip
-	} else {
-		// Follows a route that has become longer, within a minute or two.
-		p.minRoundTrip += min(p.roundTrip-p.minRoundTrip, 200*time.Microsecond)
-	}
+	p.recordRoundTrip(max(now-sendTime, time.Microsecond), now)
 	if !hadLease {
 		for _, o := range e.owners {
 			o.resumeRequests()
 		}
 		e.stateChanged.NotifyWaiters()
 	}
+}
+
+// recordRoundTrip takes the round trip of a lease. TCP's average follows a change sooner on a busy
+// log session than on the lease session.
+func (p *peer) recordRoundTrip(roundTrip, now time.Duration) {
+	sample := flow.RoundTripSample{Lease: roundTrip, TCP: roundTrip}
+	if p.isRemote() {
+		sample.TCP = max(p.leaseLink.getRoundTrip(), p.sender.link.getRoundTrip())
+		sample.IsOvertaken = p.sender.flow.IsOvertaken()
+	}
+	p.sender.flow.RecordLeaseDelay(p.route.RecordRoundTrip(sample, now))
+	p.roundTrip, p.minRoundTrip = roundTrip, p.route.GetMinRoundTrip()
+}
+
+// getRoundTrip accepts a nil link.
+func (l *link) getRoundTrip() time.Duration {
+	if l == nil {
+		return 0
+	}
+	return l.session.GetRoundTrip()
 }

@@ -32,6 +32,9 @@ type Session interface {
 	AddStripe()
 	// IsCongested reports whether a connection that is late has delivered any byte within interval.
 	IsCongested(interval time.Duration) bool
+	// GetRoundTrip returns TCP's round trip, which includes the path's queues and no wait of either process.
+	// It is 0 without a connection.
+	GetRoundTrip() time.Duration
 	// SetPathCongested stops the duplicates that silence causes, while isCongested is true.
 	SetPathCongested(isCongested bool)
 	// HasReceivedWithin reports whether any byte has arrived from another region within interval.

@@ -54,7 +54,7 @@ type sender struct {
 
 func (s *sender) getPath() flow.Path {
 	p := s.peer
-	return flow.Path{RoundTrip: p.minRoundTrip, IsLocal: !p.isRemote(), IsShared: p.engine.isShared()}
+	return flow.Path{RoundTrip: p.route.GetRoundTrip(), IsLocal: !p.isRemote(), IsShared: p.engine.isShared()}
 }
 
 func (s *sender) isResponsive(now time.Duration) bool {

@@ -4969,8 +4969,48 @@
   test: TestSaturatedLinkKeepsItsMeasuredBudgetForAHeavyGroup
   edits:
     - file: internal/replication/flow/guarantee.go
-      old: " || l.isSaturated() && !l.IsLight(groupBytes) {"
-      new: " {"
+      old: "case l.isSaturated() && l.region"
+      new: "case false && l.region"
+- name: window-ignores-late-follower
+  rule: A link's window covers the delay of a late follower
+  package: ./internal/replication/flow
+  test: TestWindowCoversTheDelayOfALateFollower
+  edits:
+    - file: internal/replication/flow/link.go
+      old: "QueueTime + l.followerDelay"
+      new: "QueueTime"
+- name: common-queue-counts-as-route
+  rule: A queue that grows with the window counts as no route
+  package: ./internal/replication/flow
+  test: TestNodesDoNotTakeTheirCommonQueueForARouteOrALateFollower
+  edits:
+    - file: internal/replication/flow/route.go
+      old: "0, now+routeRetryDelay"
+      new: "r.samples[0], 0"
+- name: common-queue-counts-as-late-follower
+  rule: A lease's wait in the path's queue counts as no delay of the follower
+  package: ./internal/replication/flow
+  test: TestNodesDoNotTakeTheirCommonQueueForARouteOrALateFollower
+  edits:
+    - file: internal/replication/flow/follower_delay.go
+      old: "min(l.leaseDelay.Total, l.overtakenTime)"
+      new: "l.leaseDelay.Total"
+- name: unarrived-bytes-leave-backlog
+  rule: Bytes leave the region's backlog only after a later batch has arrived
+  package: ./internal/replication/flow
+  test: TestBytesAtALateFollowerLeaveTheRegionsBacklogOnlyAfterALaterBatchHasArrived
+  edits:
+    - file: internal/replication/flow/follower_delay.go
+      old: ">= l.region.confirmedSendTime"
+      new: "< 0"
+- name: whole-guarantee-behind-late-follower
+  rule: Behind a late follower, a heavy group's guarantee is limited by the measured rate
+  package: ./internal/replication/flow
+  test: TestLateFollowerLimitsTheGuaranteeOfAHeavyGroupToItsMeasuredRate
+  edits:
+    - file: internal/replication/flow/guarantee.go
+      old: "return min(shareBytes, "
+      new: "return max(shareBytes, "
 - name: overtaking-shares-a-block
   rule: A write overtakes no write that shares a block with it
   test: TestSmallWriteOvertakesABulkWriteThatWaitsForTheBudget

@@ -42,6 +42,8 @@ type networkState struct {
 	// isLogReordered models stripes that share a slow link. A log session between regions receives bytes
 	// continuously, but its first message is complete only with the last one in flight.
 	isLogReordered bool
+	// isSendDelayInKernel makes instance.sendDelay a part of TCP's round trip. It is otherwise a wait of the process.
+	isSendDelayInKernel bool
 }
 
 const (

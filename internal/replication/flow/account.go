@@ -6,6 +6,8 @@ import "time"
 type account struct {
 	shareSums
 	inFlightBytes uint64
+	// arrivedBytes is the part of a region's inFlightBytes that no longer needs its bandwidth. It is 0 for a link.
+	arrivedBytes uint64
 	averages
 	cluster confirmationCluster
 }
@@ -22,7 +24,9 @@ type averages struct {
 	sustainedSum, sustainedWeight float64
 }
 
-func (a *account) getBacklogBytes() uint64 { return a.inFlightBytes + a.load.UnsentBytes }
+func (a *account) getBacklogBytes() uint64 {
+	return a.inFlightBytes + a.load.UnsentBytes - a.arrivedBytes
+}
 
 // getBacklogBytesWith returns the backlog after the acknowledgement of write: that of the present
 // session, or that of a restarted stream, which sends each exposed record from its first byte.

@@ -54,6 +54,9 @@ type Write struct {
 	IsStandbySuspended bool
 }
 
+// heaviestWrite gets the smallest budget.
+var heaviestWrite = Write{UnsentBytes: 1, GroupBytes: math.MaxUint64}
+
 // ReplaceShare changes one group's part of the link's load.
 func (l *Link) ReplaceShare(previous, next Share) {
 	l.replaceShare(previous, next)
@@ -68,6 +71,10 @@ func (l *Link) GetUnsentBytes() uint64 { return l.load.UnsentBytes }
 
 // CanAcknowledge reports whether write fits in the budget.
 func (l *Link) CanAcknowledge(write Write, now time.Duration) bool {
+	return l.hasRoomFor(write, now) && (write.IsConfirmed || !l.mustAwaitConfirmation(now))
+}
+
+func (l *Link) hasRoomFor(write Write, now time.Duration) bool {
 	hasRoom := func(a *account) bool {
 		return a.getBacklogBytesWith(write) <= l.getBudgetBytes(a, write, now)
 	}
@@ -83,7 +90,7 @@ func (l *Link) IsAwaitingRoom(write Write, now time.Duration) bool {
 
 // GetUnconfirmedLimitBytes returns the limit of CanAssignSequence.
 func (l *Link) GetUnconfirmedLimitBytes() uint64 {
-	return max(uint64(l.bytesPerSecond*unconfirmedLogTime.Seconds()), MinBudgetBytes)
+	return max(uint64(l.bytesPerSecond*unconfirmedLogTime.Seconds()), MinBudgetBytes) + l.getLatencyBytes()
 }
 
 // CanAssignSequence reports whether a write of writeBytes may join the link's unconfirmed log, which
@@ -104,6 +111,12 @@ func (l *Link) CanAssignSequence(writeBytes, groupBytes uint64) bool {
 		l.hasGuaranteedLogRoom(writeBytes, groupBytes)
 }
 
+// CanPaceConfirmedLog reports whether a group may be unsentBytes ahead of a link with a long latency,
+// once the other follower has confirmed that log. The bytes in flight may already exceed the budget.
+func (l *Link) CanPaceConfirmedLog(unsentBytes uint64) bool {
+	return l.hasLongLatency() && l.getBacklogBytes()+unsentBytes <= l.GetUnconfirmedLimitBytes()
+}
+
 // IsLight reports whether an unconfirmed log of groupBytes is within an equal share of a quarter of the limit.
 func (l *Link) IsLight(groupBytes uint64) bool {
 	return groupBytes <= l.GetUnconfirmedLimitBytes()/4/(l.groupCount+1)
@@ -119,7 +132,13 @@ func (l *Link) CanSendUnacknowledged(now time.Duration) bool {
 	if l.region.load.ExposedBytes == 0 || l.inFlightBytes == 0 || l.hasStarvationRoom(now) {
 		return true
 	}
-	return l.CanAcknowledge(Write{UnsentBytes: 1, GroupBytes: math.MaxUint64}, now)
+	if region := &l.region.account; l.hasLongLatency() && l.load.ExposedBytes == 0 {
+		// The bytes can delay only the exposed writes of other links, which the region's budget covers.
+		if region.getBacklogBytes() < l.getBudgetBytes(region, heaviestWrite, now) {
+			return true
+		}
+	}
+	return l.hasRoomFor(heaviestWrite, now)
 }
 
 // getBudgetBytes returns write's budget in a, which is the account of the link or of its region.

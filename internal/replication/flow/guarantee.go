@@ -11,6 +11,13 @@ import "time"
 // up to 2 s later than the owner would have, and the other nodes keep their shares meanwhile.
 const guaranteeTime = 2500 * time.Millisecond
 
+const (
+	// A delay shows a full link only if the region receives at least fullShareFraction of the share.
+	fullShareFraction = 0.7
+	// delayedGuaranteeTime leaves a heavy group, which gets two thirds of it, the latency of a full window.
+	delayedGuaranteeTime = 1250 * time.Millisecond
+)
+
 // Guarantee is a node's share of the guaranteed bandwidth. The zero value is no guarantee.
 type Guarantee struct {
 	BytesPerSecond uint64
@@ -28,14 +35,33 @@ func (n *Node) SetGuarantee(guarantee Guarantee) {
 	}
 }
 
-// getGuaranteedBytes returns what the node's share delivers in guaranteeTime, for a group with an
-// unconfirmed log of groupBytes. A saturated link keeps that for its light groups, since a longer
-// backlog of the others would not raise its rate.
-func (l *Link) getGuaranteedBytes(groupBytes uint64, now time.Duration) uint64 {
-	if l.region.guarantee.IsWithheld || l.IsSuspended(now) || l.isSaturated() && !l.IsLight(groupBytes) {
+// getGuaranteedRate returns the node's share, or 0 while the link must not rely on it.
+func (l *Link) getGuaranteedRate(now time.Duration) uint64 {
+	if l.region.guarantee.IsWithheld || l.IsSuspended(now) {
 		return 0
 	}
-	return l.region.guarantee.BytesPerSecond * uint64(guaranteeTime.Milliseconds()) / 1000
+	return l.region.guarantee.BytesPerSecond
+}
+
+// getGuaranteedBytes returns what the node's share delivers in guaranteeTime, for a group with an
+// unconfirmed log of groupBytes. A full link keeps that for its light groups, since a longer
+// backlog of the others would not raise its rate. On any other delayed link the others get
+// at most delayedGuaranteeTime of the measured rate, since the follower may be slower than the share.
+func (l *Link) getGuaranteedBytes(groupBytes uint64, now time.Duration) uint64 {
+	shareRate := l.getGuaranteedRate(now)
+	shareBytes := shareRate * uint64(guaranteeTime.Milliseconds()) / 1000
+	switch {
+	case shareBytes == 0 || !l.isSaturated() && !l.isFollowerLate() || l.IsLight(groupBytes):
+		return shareBytes
+	case l.isSaturated() && l.region.bytesPerSecond >= fullShareFraction*float64(shareRate):
+		return 0
+	}
+	return min(shareBytes, MinBudgetBytes+uint64(l.region.bytesPerSecond*delayedGuaranteeTime.Seconds()))
+}
+
+// hasGuaranteedWindow reports whether the node's share delivers the region's bytes in flight within BudgetTime.
+func (l *Link) hasGuaranteedWindow(now time.Duration) bool {
+	return float64(l.region.inFlightBytes) < float64(l.getGuaranteedRate(now))*BudgetTime.Seconds()
 }
 
 // getGuaranteedBudgetBytes subtracts what the other regions have exposed, or may expose on their

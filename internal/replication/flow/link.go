@@ -2,6 +2,7 @@ package flow
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -30,8 +31,7 @@ type Link struct {
 	// queueDelay is a moving average as of sampleTime, and measuredWindowBytes is a decaying maximum.
 	queueDelay          time.Duration
 	measuredWindowBytes float64
-	// holdTime is a moving average of the part of queueDelay that a batch spends at the follower.
-	holdTime time.Duration
+	followerState
 	// overtakenTime is a moving average of the part that the region's other links do not share.
 	overtakenTime time.Duration
 	// roundTrip is Path.RoundTrip at sampleTime.
@@ -76,6 +76,8 @@ func (l *Link) SetRegion(region *Region) {
 	}
 	l.region.replaceSums(l.shareSums, shareSums{})
 	region.replaceSums(shareSums{}, l.shareSums)
+	l.region.links = slices.DeleteFunc(l.region.links, func(other *Link) bool { return other == l })
+	region.links = append(region.links, l)
 	l.region = region
 }
 
@@ -83,6 +85,7 @@ func (l *Link) setInFlightBytes(byteCount uint64) {
 	replaceTerm(&l.region.inFlightBytes, l.inFlightBytes, byteCount)
 	l.inFlightBytes = byteCount
 	l.region.dropFinishedBatches()
+	l.updateArrivedBytes()
 }
 
 // GetSentBytes returns what the present session has sent.
@@ -126,11 +129,11 @@ func (l *Link) CanSend(path Path, now time.Duration) bool {
 	if l.hasStarvationRoom(now) {
 		return true
 	}
-	if l.region.load.ExposedBytes > 0 && l.hasLateBatch(now) {
+	if l.region.load.ExposedBytes > 0 && l.hasLateBatch(now) && !l.hasGuaranteedWindow(now) {
 		return false
 	}
 	hasBudget := l.load.UnsentBytes > 0 || l.CanSendUnacknowledged(now)
-	return hasBudget && l.GetInFlightBytes() < l.GetWindowBytes(path)
+	return hasBudget && (l.GetInFlightBytes() < l.GetWindowBytes(path) || !path.IsLocal && l.hasGuaranteedWindow(now))
 }
 
 // ExceedsRegionShare reports whether a saturated link has more than fraction of its region's bytes
@@ -169,7 +172,7 @@ func (l *Link) RecordQueue(hasQueue bool, now time.Duration) {
 // isLimitedByBudget reports whether log has waited for a link with spare bandwidth for too long
 // to be a few large writes that arrived together.
 func (l *Link) isLimitedByBudget() bool {
-	return l.queueEndTime-l.queueStartTime > StallTimeout && !l.isSaturated()
+	return l.queueEndTime-l.queueStartTime > StallTimeout && !l.isSaturated() && !l.isFollowerLate()
 }
 
 // isSaturated reports whether the link has recently had a standing queue.
@@ -182,7 +185,7 @@ func (l *Link) hasLateBatch(now time.Duration) bool {
 		usualLatency := l.roundTrip + max(5*l.queueDelay, QueueTime/8)
 		lateTime = min(max(usualLatency+QueueTime/4, QueueTime), l.roundTrip+QueueTime)
 	}
-	return l.getOldestBatchAge(now) > lateTime
+	return l.getOldestBatchAge(now) > lateTime+l.followerDelay
 }
 
 // GetHedgeTimeout returns the silence after which the log should also go to another follower.
@@ -233,11 +236,12 @@ func (l *Link) RecordConfirmation(
 	}
 	oldest, newest := l.batches[0], l.batches[batchCount-1]
 	l.batches = l.batches[batchCount:]
-	l.setInFlightBytes(l.GetSentBytes() - confirmedBytes)
+	inFlightBytes := l.GetSentBytes() - confirmedBytes
 	wireBytes := max(l.wireBytes, subtractSaturating(confirmedBytes, l.savedBytes))
 	deliveredBytes := wireBytes - l.wireBytes
 	l.region.deliveredBytes += deliveredBytes
 	l.confirmedBytes, l.wireBytes, l.confirmedSendTime = confirmedBytes, wireBytes, newest.sendTime
+	l.setInFlightBytes(inFlightBytes)
 	l.recordProgress(now)
 	// The sample starts at the confirmation before the batch. A shorter time would overstate the
 	// rate, since a stalled session confirms a whole window at once.
@@ -252,6 +256,9 @@ func (l *Link) RecordConfirmation(
 		l.localRate.RecordSample(newest.endBytes-newest.startBytes, now-newest.sendTime, now)
 	}
 	l.updateOvertakenTime(oldest.sendTime)
+	for _, other := range l.region.links {
+		other.updateArrivedBytes()
+	}
 	regionRate := float64(l.region.deliveredBytes-newest.startRegionBytes) / duration.Seconds()
 	l.region.addConfirmation(deliveredBytes, regionRate, path.RoundTrip, now)
 	if l.isLimitedByBudget() {
@@ -287,14 +294,17 @@ func (l *Link) addSample(bytesPerSecond, wireRate float64, path Path, now time.D
 
 // updateWindow takes a sample before compression, which follows the previous one by interval.
 func (l *Link) updateWindow(bytesPerSecond float64, interval, queueDelay time.Duration, path Path, now time.Duration) {
-	l.roundTrip = path.RoundTrip
+	l.applyRoundTrip(path.RoundTrip)
 	l.logBytesPerSecond += (bytesPerSecond - l.logBytesPerSecond) * getSampleWeight(interval, averagingTime)
 
 	// One stall is not a standing queue, so its weight is limited.
 	weight := getSampleWeight(min(interval, QueueTime), averagingTime)
 	l.queueDelay += time.Duration(float64(queueDelay-l.queueDelay) * weight)
+	if !path.IsLocal {
+		l.updateFollowerDelay(interval, now)
+	}
 	// The threshold is halfway between the delay of packet loss and that of a full window.
-	if l.queueDelay > min((path.RoundTrip+QueueTime)/2, QueueTime) {
+	if l.queueDelay-l.followerDelay > min((path.RoundTrip+QueueTime)/2, QueueTime) {
 		l.saturationDeadline = now + 4*averagingTime
 	}
 	// A link without a queue keeps a window that sends a large write in one round trip.
@@ -303,11 +313,11 @@ func (l *Link) updateWindow(bytesPerSecond float64, interval, queueDelay time.Du
 	}
 	// A sample, and a second round trip for lost packets, let the window grow within a few round trips.
 	// On a saturated link they would only lengthen the queue, and take the light groups' budget.
-	windowTime := path.RoundTrip + QueueTime
+	windowTime := path.RoundTrip + QueueTime + l.followerDelay
 	if l.isSaturated() {
 		l.measuredWindowBytes = l.logBytesPerSecond * windowTime.Seconds()
 	} else {
-		sampleBytes := bytesPerSecond * (windowTime + path.RoundTrip).Seconds()
+		sampleBytes := bytesPerSecond * max(min(windowTime+path.RoundTrip+l.followerDelay, maxWindowTime), windowTime).Seconds()
 		l.measuredWindowBytes = max(l.measuredWindowBytes, sampleBytes)
 	}
 }

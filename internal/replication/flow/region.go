@@ -30,6 +30,7 @@ type Region struct {
 	account
 	name         string
 	otherRegions []*Region
+	links        []*Link
 	guarantee    Guarantee
 	// deliveredBytes is what all sessions have confirmed.
 	deliveredBytes uint64

@@ -19,9 +19,6 @@ const (
 // RecordStarvation notes that a starved group waits for the link, with or without a sequence.
 func (l *Link) RecordStarvation(now time.Duration) { l.starvationDeadline = now + StarvationTimeout }
 
-// RecordHoldTime notes for how long the follower had the last batch before it confirmed that.
-func (l *Link) RecordHoldTime(holdTime time.Duration) { l.holdTime += (holdTime - l.holdTime) / 4 }
-
 // updateStarvedWindow takes a batch that was confirmed after latency, with inFlightBytes in flight
 // at its start. If the latency does not depend on those, the window grows with each sample.
 // On a link that lacks bandwidth it settles at starvedLatency of that bandwidth.

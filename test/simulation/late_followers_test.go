@@ -1,0 +1,116 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/config"
+	"github.com/epochvol/epochvol/internal/nbd"
+)
+
+const delayedLoadBytesPerSecond = 8_000_000
+
+// GetRoundTrip omits the queue of a link, which leases bypass.
+func (e *endpoint) GetRoundTrip() time.Duration {
+	network, from, to := &e.node.simulation.network, e.node.region, e.remote.node.region
+	oneWayTime := network.latencies[from][to] * 9 / 8
+	if network.slowCounts[from][to] > 0 || network.slowCounts[to][from] > 0 {
+		oneWayTime += 400 * time.Millisecond
+	}
+	if peer := e.remote.instance; peer != nil && network.isSendDelayInKernel {
+		return 2*oneWayTime + peer.sendDelay
+	}
+	return 2 * oneWayTime
+}
+
+// requireCarriedLoad offers bytesPerSecond in writes of 32 KiB, with at most 32 pending on a connection.
+// After a warm-up, it requires that 99% of the writes are submitted.
+func (c *scenario) requireCarriedLoad(t *testing.T, connections []*connection, bytesPerSecond int) {
+	const writeBytes, warmUpTime, measuredTime = 32 << 10, 7 * time.Second, 3 * time.Second
+	interval := writeBytes * time.Second / time.Duration(bytesPerSecond)
+	var offeredCount, submittedCount int
+	startTime := c.now
+	for index := 0; c.now < startTime+warmUpTime+measuredTime; index++ {
+		writing, isMeasured := connections[index%len(connections)], c.now >= startTime+warmUpTime
+		if isMeasured {
+			offeredCount++
+		}
+		if writing.pendingCount < 32 {
+			c.submitRequest(writing, nbd.Request{Command: nbd.CommandWrite, Length: writeBytes})
+			if isMeasured {
+				submittedCount++
+			}
+		}
+		c.task.SleepFor(interval)
+	}
+	t.Logf("submittedCount=%d offeredCount=%d", submittedCount, offeredCount)
+	if 100*submittedCount < 99*offeredCount {
+		c.reportFailure("the volumes carried %d of %d writes, expected 99%%", submittedCount, offeredCount)
+	}
+}
+
+// lateFollowerFaults make a node confirm each batch up to delay late.
+var lateFollowerFaults = map[string]func(c *scenario, n *node, delay time.Duration){
+	"process": func(c *scenario, n *node, delay time.Duration) { c.addDelayFor(&n.instance.sendDelay, delay, untilEnd) },
+	"machine": func(c *scenario, n *node, delay time.Duration) {
+		c.network.isSendDelayInKernel = true
+		c.addDelayFor(&n.instance.sendDelay, delay, untilEnd)
+	},
+	// A batch waits for the running commit and for its own.
+	"disk": func(c *scenario, n *node, delay time.Duration) {
+		c.addDelayFor(&n.instance.diskDelay, delay/2, untilEnd)
+	},
+	"CPU": func(c *scenario, n *node, delay time.Duration) {
+		c.limitCPU(n.instance.process, delay/4, delay, untilEnd)
+	},
+}
+
+// prepareLateFollowers returns connections to eight volumes for each node of east, whose links have no limit.
+// It stops the quorum, so that no node is declared slow.
+func (c *scenario) prepareLateFollowers(guarantee config.Bandwidth) []*connection {
+	c.cluster.Replication.GuaranteedBandwidth = guarantee
+	c.capacityBytes, c.maxDiskLatency = 256<<20, time.Millisecond
+	for _, n := range c.nodes {
+		c.restartNode(n)
+	}
+	c.waitUntilRepaired()
+	connections := c.connectToVolumes(8 * c.nodesPerRegion)
+	c.task.SleepFor(lossWindow)
+	c.incrementFor(&c.quorum.outageCount, untilEnd)
+	return connections
+}
+
+func TestLinksCarryTheLoadToLateFollowers(t *testing.T) {
+	t.Parallel()
+	for faultName, injectFault := range lateFollowerFaults {
+		for _, delay := range []time.Duration{200 * time.Millisecond, 400 * time.Millisecond} {
+			for name, test := range map[string]struct {
+				nodesPerRegion int
+				guarantee      config.Bandwidth
+			}{
+				"one of two standbys": {2, 0}, "all followers": {1, 0}, "guarantee": {1, 3 * delayedLoadBytesPerSecond},
+			} {
+				t.Run(fmt.Sprint(faultName, " ", delay, ", ", name), func(t *testing.T) {
+					runScenario(t, test.nodesPerRegion, time.Minute, func(c *scenario) {
+						connections := c.prepareLateFollowers(test.guarantee)
+						for _, n := range append(c.listNodesOfRegion(west), c.standby) {
+							injectFault(c, n, delay)
+						}
+						c.requireCarriedLoad(t, connections, c.nodesPerRegion*delayedLoadBytesPerSecond)
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestEveryVolumeProgressesWhileAllFollowersConfirmLate(t *testing.T) {
+	runScenario(t, 2, 2*time.Minute, func(c *scenario) {
+		writers := c.prepareOverload()
+		for _, n := range append(c.listNodesOfRegion(west), c.listNodesOfRegion(north)...) {
+			c.addDelayFor(&n.instance.sendDelay, 2*followerDelay, untilEnd)
+		}
+		c.requireSuccess(c.runClosedLoopWriters(writers[:heavyWriterCount], 20*time.Second))
+	})
+}
