@@ -22,7 +22,9 @@ type admissionState struct {
 	retainedBytes     uint64
 	flow              flow.Node
 	isWaitingForSpace bool
-	overdraft         spaceOverdraft
+	// hasDeferredFlow means that a flow of owners is suspended because of mustFollowSmallWrites.
+	hasDeferredFlow bool
+	overdraft       spaceOverdraft
 }
 
 func (o *owner) enqueueWrite(w *write) {
@@ -62,7 +64,7 @@ func (e *Engine) admitWrites(now time.Duration) {
 	if a.owners.GetItemCount() == 0 || e.isShuttingDown {
 		return
 	}
-	for turn := a.owners.GetNextFlow(); turn != nil; turn = a.owners.GetNextFlow() {
+	for turn := e.selectAdmissionTurn(); turn != nil; turn = e.selectAdmissionTurn() {
 		o := turn.PeekItem()
 		if o.reorderWaitingWrites(now) {
 			turn.PopItem(0)
@@ -89,8 +91,8 @@ func (e *Engine) admitWrites(now time.Duration) {
 		case !e.hasCommitRoom(dataBytes) && !hasSpaceTurn:
 			return
 		case o.mustFollowSmallWrites(dataBytes) && !hasSpaceTurn:
-			e.commit.hasDeferredWrite = true
-			return
+			e.commit.hasDeferredWrite, a.hasDeferredFlow = true, true
+			turn.SuspendFlow()
 		case !o.takeStoreSpace(dataBytes):
 			turn.SuspendFlow()
 		case !o.takeBacklogBytes(w, now):
@@ -105,6 +107,16 @@ func (e *Engine) admitWrites(now time.Duration) {
 			o.loadEdges(maxPreparedWriteCount - 1)
 		}
 	}
+}
+
+// selectAdmissionTurn returns a deferred flow's turn to it once the commit has started, or has grown anyway.
+func (e *Engine) selectAdmissionTurn() *fairqueue.Flow[*owner] {
+	a := &e.admission
+	if a.hasDeferredFlow && !e.commit.hasOnlySmallWrites() {
+		a.hasDeferredFlow = false
+		a.owners.ResumeAll()
+	}
+	return a.owners.GetNextFlow()
 }
 
 // hasWriteReady reports whether the first waiting write needs only the node's shared resources.
@@ -155,8 +167,11 @@ func (e *Engine) hasCommitRoom(dataBytes int) bool {
 // of other groups that it holds. That applies to at most every second commit.
 func (o *owner) mustFollowSmallWrites(dataBytes int) bool {
 	c := &o.engine.commit
-	hasOnlySmallWrites := c.pendingBytes > 0 && c.pendingBytes <= idleCreditBytes
-	return dataBytes > idleCreditBytes && hasOnlySmallWrites && !o.isAwaitingCommit && !c.takesDeferredWrite
+	return dataBytes > idleCreditBytes && c.hasOnlySmallWrites() && !o.isAwaitingCommit && !c.takesDeferredWrite
+}
+
+func (c *commitState) hasOnlySmallWrites() bool {
+	return c.pendingBytes > 0 && c.pendingBytes <= idleCreditBytes
 }
 
 func (e *Engine) resumeAdmission() {

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -40,5 +42,29 @@ func TestOnlyDeepQueueReachesMirrorDuringRunningCommit(t *testing.T) {
 	}
 	if limit := deep.standby.getLimit(); limit != 0 {
 		t.Errorf("the standby may receive sequence=%d, expected none before the commit", limit)
+	}
+}
+
+// The sizes are those of the database mix, in which one write in 140 is large.
+func TestBacklogOfMixedWritesFillsEachCommit(t *testing.T) {
+	const groupCount, depth, commitCount = 80, 32, 40
+	n, random := startSharedNode(t), rand.New(rand.NewPCG(1, 1))
+	owners := n.addOwners("tenant", groupCount)
+	n.startNextCommit()
+	var commitSizes []int
+	for range commitCount {
+		for _, o := range owners {
+			for o.waitingWrites.count < depth {
+				dataBytes := store.BlockSizeBytes << random.IntN(3)
+				if random.IntN(140) == 0 {
+					dataBytes = 128 << 10 << random.IntN(4)
+				}
+				n.submitWrites([]*owner{o}, 1, dataBytes)
+			}
+		}
+		commitSizes = append(commitSizes, n.startNextCommit()>>10)
+	}
+	if slices.Min(commitSizes) < maxSharedCommitBytes/2>>10 {
+		t.Errorf("the commits have %v KiB, expected each to be at least half full", commitSizes)
 	}
 }
