@@ -86,6 +86,7 @@ func (l *modelLoop) Pop() (item any) {
 func (l *modelLoop) GetMonotonicTime() time.Duration { return l.now }
 func (l *modelLoop) GetWallTime() time.Time          { return time.Unix(1, 0).Add(l.now) }
 func (l *modelLoop) PostCallback(callback func())    { l.PostAfter(0, callback) }
+func (l *modelLoop) PostUrgent(callback func())      { l.PostAfter(0, callback) }
 func (l *modelLoop) RunBlocking(_, _ func())         { panic("the coordinator must not block") }
 
 func (l *modelLoop) PostAfter(delay time.Duration, callback func()) {

@@ -24,6 +24,7 @@ type timedEvent struct {
 func (l *manualLoop) GetMonotonicTime() time.Duration { return l.now }
 func (l *manualLoop) GetWallTime() time.Time          { return time.Time{}.Add(l.now) }
 func (l *manualLoop) PostCallback(callback func())    { l.PostAfter(0, callback) }
+func (l *manualLoop) PostUrgent(callback func())      { l.PostAfter(0, callback) }
 
 func (l *manualLoop) PostAfter(delay time.Duration, callback func()) {
 	l.events = append(l.events, timedEvent{l.now + delay, callback})

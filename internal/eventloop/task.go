@@ -61,7 +61,9 @@ func (s *Scheduler) StopTasks() {
 }
 
 // AwaitCallback calls start and waits until the function that it passed to start is first called.
-func (t *Task) AwaitCallback(start func(wake func())) {
+func (t *Task) AwaitCallback(start func(wake func())) { t.awaitWakeup(start, false) }
+
+func (t *Task) awaitWakeup(start func(wake func()), isUrgent bool) {
 	isWoken, isSuspended := false, false
 	start(func() {
 		if isWoken {
@@ -70,7 +72,7 @@ func (t *Task) AwaitCallback(start func(wake func())) {
 		isWoken = true
 		if isSuspended {
 			// Resuming through the queue keeps the waker's own state consistent until it returns.
-			t.scheduler.PostCallback(func() { t.resume() })
+			t.postResumption(isUrgent)
 		}
 	})
 	if isWoken {
@@ -82,14 +84,24 @@ func (t *Task) AwaitCallback(start func(wake func())) {
 	}
 }
 
+func (t *Task) postResumption(isUrgent bool) {
+	resumeTask := func() { t.resume() }
+	if isUrgent {
+		t.scheduler.PostUrgent(resumeTask)
+	} else {
+		t.scheduler.PostCallback(resumeTask)
+	}
+}
+
 // SleepFor waits for about delay.
 func (t *Task) SleepFor(delay time.Duration) {
 	t.AwaitCallback(func(wake func()) { t.scheduler.PostAfter(delay, wake) })
 }
 
-// RunBlocking runs work outside the loop and waits for it.
+// RunBlocking runs work outside the loop and waits for it. The task resumes ahead of a backlog of
+// callbacks, since the store's maintenance is idle between two such calls.
 func (t *Task) RunBlocking(work func()) {
-	t.AwaitCallback(func(wake func()) { t.scheduler.RunBlocking(work, wake) })
+	t.awaitWakeup(func(wake func()) { t.scheduler.RunBlocking(work, wake) }, true)
 }
 
 // RunParallel runs body for each index below count, in at most concurrency tasks, and waits for all.

@@ -31,7 +31,7 @@ func newReactorLoop(clock eventloop.Clock) (*reactorLoop, error) {
 func (l *reactorLoop) RunBlocking(work, done func()) {
 	l.blockingWork.Go(func() {
 		work()
-		l.PostCallback(done)
+		l.PostUrgent(done)
 	})
 }
 

@@ -125,7 +125,7 @@ func (e *Engine) startCommit(now time.Duration) {
 // Either way it calls done under the rules of runDiskWork.
 func (e *Engine) commitMutations(done func(store.Position, error)) {
 	isStarted := e.store.StartCommit(func(position store.Position, err error) {
-		e.scheduler.PostCallback(func() {
+		e.scheduler.PostUrgent(func() {
 			if e.health.filesError == nil && e.options.Machine.ConfirmFiles() {
 				done(position, err)
 				return

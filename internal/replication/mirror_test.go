@@ -26,6 +26,7 @@ type stoppedLoop struct{ now time.Duration }
 func (l *stoppedLoop) GetMonotonicTime() time.Duration { return l.now }
 func (*stoppedLoop) GetWallTime() time.Time            { return time.Time{} }
 func (*stoppedLoop) PostCallback(func())               {}
+func (*stoppedLoop) PostUrgent(func())                 {}
 func (*stoppedLoop) PostAfter(time.Duration, func())   {}
 func (*stoppedLoop) RunBlocking(_, _ func())           {}
 

@@ -123,7 +123,7 @@ func (r *receiver) scheduleReply() {
 	if r.onLoop == nil {
 		r.onLoop = r.replyFromMemory
 	}
-	e.scheduler.PostCallback(r.onLoop)
+	e.scheduler.PostUrgent(r.onLoop)
 }
 
 func (r *receiver) replyFromMemory() {

@@ -17,6 +17,7 @@ type inlineLoop struct {
 func (l *inlineLoop) GetMonotonicTime() time.Duration { return l.now }
 
 func (*inlineLoop) PostCallback(callback func()) { callback() }
+func (*inlineLoop) PostUrgent(callback func())   { callback() }
 
 func TestLeaseOfAReplyIsRenewedOnlyUntilTheFence(t *testing.T) {
 	n, loop := startSharedNode(t), &inlineLoop{}

@@ -19,6 +19,7 @@ type steppedLoop struct {
 }
 
 func (l *steppedLoop) PostCallback(callback func()) { l.callbacks = append(l.callbacks, callback) }
+func (l *steppedLoop) PostUrgent(callback func())   { l.callbacks = append(l.callbacks, callback) }
 
 func (l *steppedLoop) PostAfter(_ time.Duration, callback func()) {
 	l.timers = append(l.timers, callback)
@@ -107,5 +108,21 @@ func TestStandbyMustStoreOnlyOverdueRecordsBeyondItsLimit(t *testing.T) {
 		if actual := o.standby.getRequiredEnd(now); actual != test.expected {
 			t.Errorf("%s: the required end is %d, expected %d", name, actual, test.expected)
 		}
+	}
+}
+
+func TestAllWaitersGetTheirTurnsInOneCallback(t *testing.T) {
+	const waiterCount = 10
+	target, err := store.OpenStore(store.Options{Filesystem: vfs.NewMemory(), Directory: "/store", CapacityBytes: 16 << 20})
+	if err != nil {
+		t.Fatal(err)
+	}
+	loop, turnCount := &steppedLoop{}, 0
+	e := &Engine{store: target, scheduler: eventloop.NewScheduler(loop)}
+	for range waiterCount {
+		e.waitForSpace(func() { turnCount++ })
+	}
+	if loop.callbacks[0](); turnCount != waiterCount || !e.takeSpace(1) {
+		t.Errorf("turnCount=%d, expected %d turns and then no further wait", turnCount, waiterCount)
 	}
 }

@@ -1,6 +1,9 @@
 package simulation
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // process implements eventloop.Loop in virtual time, with a clock of its own.
 type process struct {
@@ -9,7 +12,9 @@ type process struct {
 
 	queue      []func()
 	queueIndex int
-	isRunnable bool
+	// urgentEndIndex follows the last callback of PostUrgent.
+	urgentEndIndex int
+	isRunnable     bool
 	// A process runs nothing while pauseCount is above 0, and never again once it is dead.
 	pauseCount int
 	isDead     bool
@@ -50,6 +55,16 @@ func (p *process) setClockRate(rate float64) {
 func (p *process) PostCallback(callback func()) {
 	if !p.isDead {
 		p.queue = append(p.queue, callback)
+		p.markRunnable()
+	}
+}
+
+// PostUrgent lets callback overtake the queued callbacks beyond one step of eventloop.Runner.
+func (p *process) PostUrgent(callback func()) {
+	const maxStepCallbackCount = 32
+	if !p.isDead {
+		index := min(len(p.queue), max(p.queueIndex+maxStepCallbackCount, p.urgentEndIndex))
+		p.queue, p.urgentEndIndex = slices.Insert(p.queue, index, callback), index+1
 		p.markRunnable()
 	}
 }
@@ -114,7 +129,7 @@ func (s *simulation) runProcesses() {
 			}
 		}
 		if p.isRunnable = false; p.queueIndex == len(p.queue) {
-			p.queue, p.queueIndex = p.queue[:0], 0
+			p.queue, p.queueIndex, p.urgentEndIndex = p.queue[:0], 0, 0
 		}
 	}
 	s.runnable = s.runnable[:0]

@@ -34,6 +34,7 @@ type loopEvent struct {
 func (l *virtualLoop) GetMonotonicTime() time.Duration { return l.now }
 func (*virtualLoop) GetWallTime() time.Time            { return time.Time{} }
 func (l *virtualLoop) PostCallback(callback func())    { l.PostAfter(0, callback) }
+func (l *virtualLoop) PostUrgent(callback func())      { l.PostAfter(0, callback) }
 
 func (l *virtualLoop) RunBlocking(work, done func()) {
 	work()
