@@ -33,7 +33,3 @@ Reviews found these tests less strict than they once were:
 
 - The offer of a restarted node has no deadline. After a lossless failover from such a tail, the new owner therefore counted a breach of 15 to 19 s (one run). Until the seal the tail was only in the followers' memory, so the breach may be right.
 - Owner, standby and witness restarted while the controllers were paused, and the home region was then lost. Two volumes had no failover after 45 s, also with 91abe14. In the simulation the region became `failed` after 62 s, which matches the minute that a starting node gets. That minute was not shortened.
-
-## The recovery time of a protected volume
-
-- A volume is `protected` as soon as its estimated fetch is under 60 s, with no margin for the estimate's error or for a detection beyond `region_timeout`. `TestVolumeIsProtectedAgainOnceItsFetchIsShort` allows 70 s. In 32 runs its recovery took 54 to 70.1 s, and one failed, so any change of timing can fail it.

@@ -62,7 +62,7 @@ It then failed `TestRestoredOwnerSuppliesItsPrefixWithoutAController`, in which 
 | Option | Result |
 |---|---|
 | One timer for all sessions' polls of `SIOCOUTQ` | 229 µs a block with it, 226 without. Dropped |
-| CUBIC instead of BBR inside a region, so that no batch is paced | Commit p50 21.2 ms against 21.4 in the one quiet pair of runs. Dropped |
+| CUBIC instead of BBR inside a region, so that no batch is paced | At 18,750 blocks/s, a batch of several packets left within a mean of 0.1 ms instead of 0.7, in two runs. Commit p50 was 21.2 ms against 21.4 in one pair. Left to the host's setting |
 | Fewer bare acknowledgements | Not built. By the kernel's rules and the packet traces, most follow two segments in a row, which `TCP_QUICKACK` does not suppress |
 | A synchronous volume's writes wait for their flush | Not built: each commit would take a local round trip or two longer |
 | Fewer partners | Not measured. Three mirrors instead of eight gave 3% fewer packets in the first table |

@@ -10,9 +10,10 @@ import (
 const (
 	// A throttle ends if the witness has sent no status for relayStatusTimeout.
 	relayStatusTimeout = 5 * time.Second
-	// maxProtectedFetchTime is half of the two minutes in which a protected group must recover.
-	// The rest is for region_timeout and for the error of the estimate.
-	maxProtectedFetchTime = time.Minute
+	// A protected group fetches for at most half of the two minutes in which it must recover. The rest is for
+	// region_timeout and for a slower link. The estimate omits the seals and the chunks that they interrupt,
+	// so maxProtectedFetchTime leaves 5 s for those.
+	maxProtectedFetchTime = 55 * time.Second
 )
 
 // ownerRelay is what an owner knows of the relay to its standby.
