@@ -12,6 +12,8 @@ const (
 	scrubPeriodShare = 0.8
 	// scrubSaveInterval bounds the work that a restart repeats.
 	scrubSaveInterval = 10 * time.Second
+	// scrubYieldInterval is how often a scrub that yields to garbage collection checks whether it can continue.
+	scrubYieldInterval = time.Second
 )
 
 // scrubSchedule decides when and how fast the store is scrubbed. It uses the wall clock, because
@@ -41,9 +43,12 @@ func (s *scrubSchedule) beginPassIfDue(now time.Time) {
 }
 
 // getStepInterval returns the time from the start of a step of readBytes to the start of the next.
-func (s *scrubSchedule) getStepInterval(readBytes, liveBytes uint64) time.Duration {
-	requiredRate := float64(liveBytes) / (s.period.Seconds() * scrubPeriodShare)
-	rate := max(requiredRate, float64(s.minBytesPerSecond))
+// A busy node reads only as fast as the period requires.
+func (s *scrubSchedule) getStepInterval(readBytes, liveBytes uint64, isBusy bool) time.Duration {
+	rate := float64(max(liveBytes, readBytes, 1)) / (s.period.Seconds() * scrubPeriodShare)
+	if !isBusy {
+		rate = max(rate, float64(s.minBytesPerSecond))
+	}
 	return time.Duration(float64(readBytes) / rate * float64(time.Second))
 }
 
@@ -72,24 +77,27 @@ func (e *Engine) runScrubber(task *eventloop.Task) {
 			continue
 		}
 		startTime := e.getTime()
-		interval := e.runScrubStep(task)
+		interval, busyInterval := e.runScrubStep(task)
 		if e.scrub.IsComplete || e.getTime() >= nextSaveTime {
 			e.saveScrubProgress(task)
 			nextSaveTime = e.getTime() + scrubSaveInterval
 		}
 		task.SleepFor(max(startTime+interval-e.getTime(), time.Millisecond))
+		for e.scrub.isRunning() && e.store.IsCollectionBehind() && e.getTime() < startTime+busyInterval {
+			task.SleepFor(min(startTime+busyInterval-e.getTime(), scrubYieldInterval))
+		}
 	}
 }
 
-// runScrubStep returns the time from its start to the next step.
-func (e *Engine) runScrubStep(task *eventloop.Task) time.Duration {
+// runScrubStep returns the time from its start to the next step, without and with the need to yield.
+func (e *Engine) runScrubStep(task *eventloop.Task) (interval, busyInterval time.Duration) {
 	var result store.ScrubResult
 	var err error
 	e.awaitReadTurn(task, maintenanceStepBytes)
 	task.RunBlocking(func() { result, err = e.store.RunScrubStep() })
 	if e.checkStoreError(err) != nil {
 		e.logger.Error("scrub the store", "error", err)
-		return time.Minute
+		return time.Minute, time.Minute
 	}
 	for _, corruption := range result.Corruptions {
 		if e.repairScrubbedArchive(task, corruption) {
@@ -102,7 +110,8 @@ func (e *Engine) runScrubStep(task *eventloop.Task) time.Duration {
 	e.metrics.ScrubbedBytes += result.ReadBytes
 	e.scrub.ReadBytes += result.ReadBytes
 	e.scrub.IsComplete = result.IsPassComplete
-	return e.scrub.getStepInterval(result.ReadBytes, e.store.GetUsage().LiveBytes)
+	liveBytes := e.store.GetUsage().LiveBytes
+	return e.scrub.getStepInterval(result.ReadBytes, liveBytes, false), e.scrub.getStepInterval(result.ReadBytes, liveBytes, true)
 }
 
 func (e *Engine) saveScrubProgress(task *eventloop.Task) {

@@ -9,12 +9,22 @@ const testScrubPeriod = 14 * 24 * time.Hour
 
 func TestScrubRateFollowsThePeriod(t *testing.T) {
 	schedule := scrubSchedule{period: testScrubPeriod, minBytesPerSecond: 8 << 20}
-	passDuration := schedule.getStepInterval(1<<20, 65<<40) * (65 << 20)
+	passDuration := schedule.getStepInterval(1<<20, 65<<40, false) * (65 << 20)
 	if passDuration > testScrubPeriod || passDuration < testScrubPeriod/2 {
 		t.Errorf("a pass of 65 TiB takes %s, expected most of %s", passDuration, testScrubPeriod)
 	}
-	if actual := schedule.getStepInterval(8<<20, 1<<30); actual != time.Second {
+	if actual := schedule.getStepInterval(8<<20, 1<<30, false); actual != time.Second {
 		t.Errorf("8 MiB of a small store take %s, expected 1s", actual)
+	}
+}
+
+func TestScrubOfBusyNodeTakesMostOfThePeriod(t *testing.T) {
+	schedule := scrubSchedule{period: testScrubPeriod, minBytesPerSecond: 8 << 20}
+	for _, liveBytes := range []uint64{1 << 20, 8 << 30, 65 << 40} {
+		passDuration := schedule.getStepInterval(1<<20, liveBytes, true) * time.Duration(liveBytes>>20)
+		if passDuration > testScrubPeriod || passDuration < testScrubPeriod/2 {
+			t.Errorf("a pass of liveBytes=%d takes %s, expected most of %s", liveBytes, passDuration, testScrubPeriod)
+		}
 	}
 }
 
