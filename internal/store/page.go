@@ -99,7 +99,7 @@ func allocatePageBuffer(references []index.PageReference) *pool.Buffer {
 		sizeBytes += int(planned.end - planned.start)
 		references = references[planned.pageCount:]
 	}
-	return pool.AllocateBuffer(sizeBytes)
+	return pool.AllocateDirtyBuffer(sizeBytes)
 }
 
 // planPageReads returns one batch of requests for the first references, and the request of each of

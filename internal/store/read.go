@@ -86,7 +86,7 @@ func (s *Store) planBlocks(view *replicaView, window *blockWindow, at Sequence, 
 
 // mergeIndex takes the versions at or below limit of t, which can be nil.
 func (w *blockWindow) mergeIndex(reader *index.Reader, t *index.Tree, limit Sequence) error {
-	walk := index.Walk{Blocks: w.blocks, MaxLeafCount: math.MaxInt}
+	walk := index.Walk{Blocks: w.blocks, MaxLeafCount: math.MaxInt, NewestThrough: limit}
 	walk.VisitLeaf = func(versions []index.Version, bounds index.Range) uint64 {
 		for _, version := range versions {
 			if version.Sequence <= limit {

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// maxReadGapBytes of unneeded data cost less than another read, whose cost is that of about 11 KiB.
-	maxReadGapBytes     = 8 << 10
+	// maxReadGapBytes of unneeded data cost less than another read, whose cost is that of about 25 KiB.
+	maxReadGapBytes     = 24 << 10
 	maxReadBytes        = 512 << 10
 	scratchBufferBytes  = 4 << 20
 	maxIdleScratchCount = 8

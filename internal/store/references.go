@@ -113,12 +113,17 @@ func (s *Store) moveReferences(moves []referenceMove) error {
 			return err
 		}
 		s.indexMutex.Lock()
-		for _, move := range chunk {
+		relocations := make([]index.Relocation, 0, foldChunkBlockCount)
+		for moveIndex, move := range chunk {
 			if move.tree == nil {
 				move.inEntry.Location = move.destination
-			} else {
-				source := log.StoredBlock{BlockIdentity: move.BlockIdentity, Location: move.Location}
-				s.index.RelocateBlock(move.tree, source, move.destination)
+				continue
+			}
+			source := log.StoredBlock{BlockIdentity: move.BlockIdentity, Location: move.Location}
+			relocations = append(relocations, index.Relocation{Source: source, Destination: move.destination})
+			if moveIndex+1 == len(chunk) || chunk[moveIndex+1].tree != move.tree {
+				s.index.RelocateBlocks(move.tree, relocations)
+				relocations = relocations[:0]
 			}
 		}
 		s.indexMutex.Unlock()

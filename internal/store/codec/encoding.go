@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math/bits"
 	"slices"
 )
 
@@ -42,6 +43,20 @@ func ConvertToInteger(value bool) uint64 {
 	return 0
 }
 
+// DecodeInteger is binary.Uvarint. It decodes up to 8 bytes without a branch that depends on the length.
+func DecodeInteger(data []byte) (value uint64, length int) {
+	const continuationBits = 0x8080808080808080
+	if len(data) < 8 || ByteOrder.Uint64(data)&continuationBits == continuationBits {
+		return binary.Uvarint(data)
+	}
+	value = ByteOrder.Uint64(data)
+	endBits := ^value & continuationBits
+	value &= (endBits - 1) ^ endBits
+	value = value&0x007f007f007f007f | value&0x7f007f007f007f00>>1
+	value = value&0x00003fff00003fff | value&0x3fff00003fff0000>>2
+	return value&0x0fffffff | value>>32<<28, bits.TrailingZeros64(endBits)/8 + 1
+}
+
 // Decoder reads values from data. It accepts only the shortest encoding of an integer.
 // After the first error, every read returns zero.
 type Decoder struct {
@@ -57,8 +72,9 @@ func (d *Decoder) RequireCondition(isValid bool, field string) {
 }
 
 func (d *Decoder) ReadInteger() uint64 {
-	value, length := binary.Uvarint(d.Data)
-	if d.RequireCondition(length == 1 || length > 1 && d.Data[length-1] != 0, "integer"); d.Err != nil {
+	value, length := DecodeInteger(d.Data)
+	if length <= 0 || d.Data[length-1] == 0 && length > 1 || d.Err != nil {
+		d.RequireCondition(false, "integer")
 		return 0
 	}
 	d.Data = d.Data[length:]

@@ -101,6 +101,18 @@ func (b *buffer) selectRange(bounds Range) buffer {
 	return buffer{updates[:searchUpdates(updates, bounds.End)], b.zeroRuns[start:end]}
 }
 
+// getChangedRange returns the least range with all changes of b.
+func (b *buffer) getChangedRange() Range {
+	changed := Range{MaxBlockCount, 0}
+	if count := len(b.updates); count > 0 {
+		changed = Range{b.updates[0].getBlock(), b.updates[count-1].getBlock() + 1}
+	}
+	if count := len(b.zeroRuns); count > 0 {
+		changed = Range{min(changed.Start, b.zeroRuns[0].Block), max(changed.End, b.zeroRuns[count-1].GetEnd())}
+	}
+	return changed
+}
+
 // summarizeRange describes the changes within bounds.
 func (b *buffer) summarizeRange(bounds Range) Summary {
 	selected := b.selectRange(bounds)

@@ -122,7 +122,7 @@ func (h *harness) relocateBlock(source log.StoredBlock) {
 		h.blocks[destination] = log.StoredBlock{BlockIdentity: source.BlockIdentity, Location: destination}
 	}
 	blockCount := len(h.blocks)
-	if h.RelocateBlock(h.tree, source, destination); len(h.blocks) != blockCount {
+	if h.RelocateBlocks(h.tree, []Relocation{{source, destination}}); len(h.blocks) != blockCount {
 		h.t.Fatalf("the relocation of %+v freed another block", source)
 	}
 }
@@ -368,7 +368,7 @@ func FuzzDecodeNode(f *testing.F) {
 	}
 	f.Add(uint32(2), bytes.Repeat([]byte{1}, legacyChildBytes))
 	f.Fuzz(func(t *testing.T, kind uint32, body []byte) {
-		value, length := decodeInteger(body)
+		value, length := codec.DecodeInteger(body)
 		if expectedValue, expectedLength := binary.Uvarint(body); value != expectedValue || length != expectedLength {
 			t.Fatalf("value=%d length=%d, expected %d and %d", value, length, expectedValue, expectedLength)
 		}

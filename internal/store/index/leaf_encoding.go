@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"math/bits"
 
 	"github.com/epochvol/epochvol/internal/store/codec"
 	"github.com/epochvol/epochvol/internal/store/log"
@@ -161,7 +160,7 @@ func decodeVersions(versions []Version, body []byte, bounds Range) ([]Version, e
 				continue
 			}
 			length := 0
-			if fields[index], length = decodeInteger(body); length <= 0 {
+			if fields[index], length = codec.DecodeInteger(body); length <= 0 {
 				return nil, errInvalidLeaf
 			}
 			body = body[length:]
@@ -195,20 +194,6 @@ func decodeVersions(versions []Version, body []byte, bounds Range) ([]Version, e
 		body = body[4:]
 	}
 	return versions, nil
-}
-
-// decodeInteger is binary.Uvarint. It decodes up to 8 bytes without a branch that depends on the length.
-func decodeInteger(data []byte) (value uint64, length int) {
-	const continuationBits = 0x8080808080808080
-	if len(data) < 8 || codec.ByteOrder.Uint64(data)&continuationBits == continuationBits {
-		return binary.Uvarint(data)
-	}
-	value = codec.ByteOrder.Uint64(data)
-	endBits := ^value & continuationBits
-	value &= (endBits - 1) ^ endBits
-	value = value&0x007f007f007f007f | value&0x7f007f007f007f00>>1
-	value = value&0x00003fff00003fff | value&0x3fff00003fff0000>>2
-	return value&0x0fffffff | value>>32<<28, bits.TrailingZeros64(endBits)/8 + 1
 }
 
 // decodeDifference decodes a signed integer in zigzag encoding, modulo 2^64.

@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"slices"
 )
 
 // With one byte of memory for each block, a merge brings about ten updates to a leaf of 256 versions.
@@ -16,8 +17,9 @@ type leafPatcher struct {
 	leaves []patchedLeaf
 	bodies []byte
 
-	encoder  leafEncoder
-	versions []Version
+	encoder leafEncoder
+	// versions is one section, and edited is the successor of its part that has changes.
+	versions, edited []Version
 }
 
 // patchedLeaf has no page yet. Its body ends at endIndex of leafPatcher.bodies.
@@ -79,10 +81,15 @@ func (x *Index) patchLeaf(m *merge, index int) (leaf leafReference, err error) {
 		if p.versions, err = decodeVersions(p.versions[:0], section.body, allBlocks); err != nil {
 			return leaf, err
 		}
-		removed := summarizeLeaf(m.tree.Volume, p.versions)
-		p.versions = x.editor.applyBuffer(p.versions, &changes, blocks)
-		p.versions = x.editor.pruneVersions(p.versions, allSequences)
-		leaf.replaceSection(removed, summarizeLeaf(m.tree.Volume, p.versions))
+		if !hasShadowedVersions {
+			blocks = blocks.intersectRange(changes.getChangedRange())
+		}
+		start, end := findOverlap(p.versions, blocks)
+		p.edited = append(p.edited[:0], p.versions[start:end]...)
+		p.edited = x.editor.applyBuffer(p.edited, &changes, blocks)
+		p.edited = x.editor.pruneVersions(p.edited, allSequences)
+		leaf.replaceSection(summarizeLeaf(m.tree.Volume, p.versions[start:end]), summarizeLeaf(m.tree.Volume, p.edited))
+		p.versions = slices.Replace(p.versions, start, end, p.edited...)
 		p.encoder.addVersions(p.versions, x.limits.sectionVersionCount)
 	}
 	return leaf, nil

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -23,6 +24,7 @@ type merge struct {
 
 type leafSource struct {
 	isRewritten bool
+	page        PageReference
 	body        []byte
 }
 
@@ -37,7 +39,7 @@ type mergeScratch struct {
 }
 
 // mergeBatch reads the leaves of all merges in parallel, and writes their successors sequentially.
-// Siblings are therefore adjacent on disk, and their next merge reads them in one request.
+// Siblings are therefore adjacent on disk, and their next merge reads them in few requests.
 func (x *Index) mergeBatch(b *batch) error {
 	if err := x.readSources(b.merges); err != nil {
 		return err
@@ -71,7 +73,6 @@ func (x *Index) isLeafRewritten(m *merge, index int) bool {
 
 // readSources sets the sources of each merge.
 func (x *Index) readSources(merges []merge) error {
-	var references []PageReference
 	var uncached []*leafSource
 	totalBytes := 0
 	for mergeIndex := range merges {
@@ -88,10 +89,16 @@ func (x *Index) readSources(merges []merge) error {
 			}
 			source.body = x.leafCache.findLeaf(leaf.page)
 			if source.body == nil {
-				references, uncached = append(references, leaf.page), append(uncached, source)
+				source.page, uncached = leaf.page, append(uncached, source)
 				totalBytes += int(leaf.page.Length)
 			}
 		}
+	}
+	// Each merge leaves some leaves of a node in place, so the order of their blocks is not that on disk.
+	slices.SortFunc(uncached, func(a, b *leafSource) int { return cmp.Compare(a.page.Location, b.page.Location) })
+	references := make([]PageReference, len(uncached))
+	for index, source := range uncached {
+		references[index] = source.page
 	}
 	bodies := slices.Grow(x.scratch.bodies[:0], totalBytes)
 	x.scratch.bodies = bodies

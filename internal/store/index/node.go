@@ -146,6 +146,23 @@ func (p *path) gatherChanges(changes *buffer, bounds Range, e *editor) {
 	}
 }
 
+// hasBufferedWrites reports whether each of blocks has a write within sequences in the buffer of p or
+// of an ancestor. It is false for more than 64 blocks.
+func (p *path) hasBufferedWrites(blocks Range, sequences sequenceRange) bool {
+	if blocks.End-blocks.Start > 64 || sequences.end <= sequences.start {
+		return false
+	}
+	missingBits := uint64(1)<<(blocks.End-blocks.Start) - 1
+	for ; p != nil; p = p.parent {
+		for _, buffered := range p.content.selectRange(blocks).updates {
+			if !buffered.isRelocation() && buffered.sequence > sequences.start && buffered.sequence <= sequences.end {
+				missingBits &^= 1 << (buffered.getBlock() - blocks.Start)
+			}
+		}
+	}
+	return missingBits == 0
+}
+
 // removeChanges removes the changes for the subtree of p from its buffer and from its ancestors.
 func (p *path) removeChanges() {
 	for ancestor := p; ancestor != nil; ancestor = ancestor.parent {

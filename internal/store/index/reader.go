@@ -19,6 +19,9 @@ type Walk struct {
 	MaxLeafCount int
 	// After permits the walk to omit the versions at or below it, and so to leave their leaves unread.
 	After log.Sequence
+	// NewestThrough, unless it is 0, permits the walk to omit all but each block's newest version at or
+	// below it, and so to leave a leaf unread if the buffers have those.
+	NewestThrough log.Sequence
 	// SkipsUnchanged skips the subtrees and the leaves without a version above After.
 	SkipsUnchanged bool
 	// IncludesSubtree, unless it is nil, skips the subtrees and the leaves for which it returns false.
@@ -275,7 +278,8 @@ func (r *Reader) planNode(w *Walk, p *path) error {
 func (r *Reader) planLeaf(w *Walk, step walkStep, leaf *leafReference) {
 	r.remainingLeafCount--
 	step.leaf = leaf
-	if leaf.hasPage() && leaf.maxSequence > w.After {
+	if leaf.hasPage() && leaf.maxSequence > w.After &&
+		!step.parent.hasBufferedWrites(step.bounds.intersectRange(w.Blocks), sequenceRange{leaf.maxSequence, w.NewestThrough}) {
 		step.page, step.body = leaf.page, r.findLeaf(leaf.page)
 	}
 	r.steps = append(r.steps, step)

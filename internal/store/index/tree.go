@@ -111,7 +111,7 @@ func (x *Index) LoadRoots(trees ...*Tree) error {
 	return x.loadNodes(roots...)
 }
 
-// DiscardLocation makes RelocateBlock remove a version for which IsOverwritten is true.
+// DiscardLocation makes RelocateBlocks remove a version for which IsOverwritten is true.
 const DiscardLocation segment.Location = 0
 
 // IsOverwritten reports whether the buffers in memory prove that a version is no longer retained.
@@ -161,12 +161,27 @@ func (x *Index) InsertZeroRun(t *Tree, run Version) {
 	x.refreshPath(t, &path{node: &t.root})
 }
 
-// RelocateBlock changes the location of a version, which the tree must have at source.Location.
-// The tree no longer refers to that location afterwards, and does not call FreeBlock for it.
-// It discards no other version, so the caller can determine several relocations in advance.
-func (x *Index) RelocateBlock(t *Tree, source log.StoredBlock, destination segment.Location) {
-	slot, oldSlot := convertToSlot(uint64(destination)), convertToSlot(uint64(source.Location))
-	x.insertUpdates(t, []update{makeRelocation(source.Block, source.Sequence, slot, oldSlot)})
+// Relocation moves a version, which the tree must have at Source.Location.
+type Relocation struct {
+	Source      log.StoredBlock
+	Destination segment.Location
+}
+
+// RelocateBlocks changes the locations of versions. The tree no longer refers to the old locations
+// afterwards, and does not call FreeBlock for them. It discards no other version, so the caller can
+// determine several relocations in advance.
+func (x *Index) RelocateBlocks(t *Tree, relocations []Relocation) {
+	added := x.scratch.added[:0]
+	for index, relocation := range relocations {
+		source := relocation.Source
+		slot, oldSlot := convertToSlot(uint64(relocation.Destination)), convertToSlot(uint64(source.Location))
+		added = append(added, makeRelocation(source.Block, source.Sequence, slot, oldSlot))
+		if index+1 == len(relocations) || relocations[index+1].Source.Block != source.Block+1 {
+			x.insertUpdates(t, added)
+			added = added[:0]
+		}
+	}
+	x.scratch.added = added
 }
 
 // insertUpdates adds sorted updates to the root. It changes the summary by the difference.

@@ -14,14 +14,14 @@ import (
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func createTarget(t *testing.T, slotCount uint64) (*vfs.Memory, *segment.Segment) {
+func createTarget(t testing.TB, slotCount uint64) (*vfs.Memory, *segment.Segment) {
 	filesystem, pool := vfs.NewMemory(), &segment.Pool{}
 	_, err := filesystem.LockDirectory("/store")
 	requireNoError(t, err)
@@ -81,9 +81,10 @@ func TestTableListsKeptAndAddedBlocks(t *testing.T) {
 	table, err := ReadTable(filesystem, target)
 	requireNoError(t, err)
 	slices.SortFunc(expected, func(a, b log.StoredBlock) int { return int(a.Location - b.Location) })
-	if !slices.Equal(table.Blocks, expected) || len(table.OwnSlots) <= 2*maxReferenceCount {
+	ownCount := len(slices.DeleteFunc(table.OwnSlots, func(isOwn bool) bool { return !isOwn }))
+	if !slices.Equal(table.Blocks, expected) || ownCount <= 2*maxReferenceCount {
 		t.Fatalf("the table has blockCount=%d in slotCount=%d, expected %d other blocks in more than %d",
-			len(table.Blocks), len(table.OwnSlots), len(expected), 2*maxReferenceCount)
+			len(table.Blocks), ownCount, len(expected), 2*maxReferenceCount)
 	}
 	data := vfs.AllocateBuffer(codec.BlockSizeBytes)
 	for _, block := range expected {

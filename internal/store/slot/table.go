@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/store/codec"
 	"github.com/epochvol/epochvol/internal/store/log"
 	"github.com/epochvol/epochvol/internal/store/segment"
@@ -32,8 +33,8 @@ const (
 type Table struct {
 	// Blocks is sorted by location. It includes all live blocks of the segment.
 	Blocks []log.StoredBlock
-	// OwnSlots is the set of slots that the table takes.
-	OwnSlots map[uint32]bool
+	// OwnSlots has an element for each slot of the segment, which is true if the table takes the slot.
+	OwnSlots []bool
 }
 
 // GetLocation returns the location of a slot of target.
@@ -52,14 +53,20 @@ func makeRequest(target *segment.Segment, slot uint32, buffer []byte) vfs.Reques
 
 // ReadTable reads the table that ends at source.Table.
 func ReadTable(filesystem vfs.Filesystem, source *segment.Segment) (*Table, error) {
-	table := &Table{OwnSlots: map[uint32]bool{source.Table.Slot: true}}
+	slotCount := source.LengthBytes / codec.BlockSizeBytes
+	if uint64(source.Table.Slot) >= slotCount {
+		return nil, fmt.Errorf("%w: segment=%d has slotCount=%d and its table at slot=%d",
+			codec.ErrInconsistent, source.Number, slotCount, source.Table.Slot)
+	}
 	// Until the unused slots are removed, Blocks is indexed by slot, which sorts it.
-	table.Blocks = make([]log.StoredBlock, source.LengthBytes/codec.BlockSizeBytes)
-	buffer := vfs.AllocateBuffer(maxReferenceCount * codec.BlockSizeBytes)
+	table := &Table{Blocks: make([]log.StoredBlock, slotCount), OwnSlots: make([]bool, slotCount)}
+	table.OwnSlots[source.Table.Slot] = true
+	buffer := pool.AllocateDirtyBuffer(maxReferenceCount * codec.BlockSizeBytes)
+	defer buffer.ReleaseBuffer()
 	for queue := []segment.TableReference{source.Table}; len(queue) > 0; {
 		requests := make([]vfs.Request, min(len(queue), maxReferenceCount))
 		for index := range requests {
-			data := buffer[index*codec.BlockSizeBytes:][:codec.BlockSizeBytes]
+			data := buffer.Data[index*codec.BlockSizeBytes:][:codec.BlockSizeBytes]
 			requests[index] = makeRequest(source, queue[index].Slot, data)
 		}
 		filesystem.ReadBatch(requests)
@@ -92,7 +99,8 @@ func verifyRead(source *segment.Segment, request vfs.Request, checksum uint32) e
 func (t *Table) appendNewReferences(queue []segment.TableReference, d *codec.Decoder) []segment.TableReference {
 	for range d.ReadCount(2) {
 		reference := segment.TableReference{Slot: uint32(d.ReadInteger()), Checksum: uint32(d.ReadInteger())}
-		if !t.OwnSlots[reference.Slot] {
+		d.RequireCondition(int(reference.Slot) < len(t.OwnSlots), "slot of a table block")
+		if d.Err == nil && !t.OwnSlots[reference.Slot] {
 			t.OwnSlots[reference.Slot] = true
 			queue = append(queue, reference)
 		}
