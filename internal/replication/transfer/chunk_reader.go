@@ -77,6 +77,9 @@ type chunkReader struct {
 	// maxRequestBytes is 0 or twice the last reply. A source can send less than a request permits,
 	// and the rest would occupy the window.
 	maxRequestBytes int
+	// reservedBytes were charged for the hole's first chunk, which may be requested from reservedTime on.
+	reservedBytes int
+	reservedTime  time.Duration
 }
 
 // readChunk is a scanRequester. It returns no result once the hole is no longer the one to scan.
@@ -149,11 +152,29 @@ func (r *chunkReader) requestChunks(cursor store.Cursor) time.Duration {
 		if len(r.calls) > 0 && (!r.canChain || !fitsWindow) {
 			return retryInterval
 		}
-		if delay := limit.takeBytes(maxBytes, m.getTime()); delay > 0 {
+		if delay := r.takeBytes(limit, maxBytes, cursor); delay > 0 {
 			return delay
 		}
 		r.startCall(cursor, maxBytes, limit)
 	}
+}
+
+// takeBytes is rateLimit.takeBytes, except that a hole's first chunk reserves its turn. A running
+// backfill would otherwise win every turn, and the waiting ones would have no size and no priority.
+func (r *chunkReader) takeBytes(limit *rateLimit, byteCount int, cursor store.Cursor) time.Duration {
+	now := r.group.manager.getTime()
+	if r.reservedBytes == 0 {
+		if len(r.calls) > 0 || cursor != (store.Cursor{}) {
+			return limit.takeBytes(byteCount, now)
+		}
+		r.reservedBytes, r.reservedTime = byteCount, limit.reserveBytes(byteCount, now)
+	}
+	if now < r.reservedTime {
+		return r.reservedTime - now
+	}
+	limit.returnBytes(r.reservedBytes - byteCount)
+	r.reservedBytes = 0
+	return 0
 }
 
 func (r *chunkReader) startCall(cursor store.Cursor, maxBytes int, limit *rateLimit) {

@@ -37,6 +37,13 @@ func (l *rateLimit) takeBytes(byteCount int, now time.Duration) time.Duration {
 	return 0
 }
 
+// reserveBytes charges a request after all earlier ones, and returns the time at which it may start.
+func (l *rateLimit) reserveBytes(byteCount int, now time.Duration) time.Duration {
+	startTime := max(now, l.nextRequestTime)
+	l.nextRequestTime = startTime + l.getTransferTime(byteCount)
+	return startTime
+}
+
 // returnBytes refunds what a reply has left unused. byteCount is negative for a larger reply.
 func (l *rateLimit) returnBytes(byteCount int) { l.nextRequestTime -= l.getTransferTime(byteCount) }
 
