@@ -25,11 +25,11 @@ type mirrorActivity struct {
 	nextSaveTime                time.Duration
 }
 
-// saveOwnerPosition stores the position in the header of a lease request or a log batch.
-// No reply waits for that.
-func (p *peer) saveOwnerPosition(incarnation uint64, header *wire.PeerMessage) {
+// savePosition stores the last position that was heard of the peer. No reply waits for that. It follows each
+// lease request and log batch, and each tick saves what the interval or a stalled disk has held back.
+func (p *peer) savePosition() {
 	e, saved := p.engine, &p.mirrorActivity
-	if header.StoreId == saved.savedStoreID && header.StorePosition <= saved.savedPosition {
+	if p.storeID == saved.savedStoreID && p.storePosition <= saved.savedPosition {
 		return
 	}
 	now, interval := e.getTime(), positionSaveInterval
@@ -39,9 +39,9 @@ func (p *peer) saveOwnerPosition(incarnation uint64, header *wire.PeerMessage) {
 	if p.isRemote() {
 		interval = remotePositionSaveInterval
 	}
-	*saved = mirrorActivity{header.StoreId, header.StorePosition, now + interval}
+	*saved = mirrorActivity{p.storeID, p.storePosition, now + interval}
 	positions := replaceOwnerPosition(e.identity.OwnerPositions, &wire.OwnerPosition{
-		Node: p.name, Incarnation: incarnation, StoreId: header.StoreId, Position: header.StorePosition,
+		Node: p.name, Incarnation: p.positionIncarnation, StoreId: p.storeID, Position: p.storePosition,
 	})
 	e.identity.OwnerPositions = slices.DeleteFunc(positions, func(position *wire.OwnerPosition) bool {
 		return position.Node != e.options.NodeName && e.peers[position.Node] == nil // It was removed.

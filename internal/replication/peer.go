@@ -22,7 +22,8 @@ type peer struct {
 	// unconfirmedBytes is the unconfirmed log of all groups of which the peer is a remote follower.
 	unconfirmedBytes uint64
 	// storePosition is the highest that the peer has sent for storeID. It exposes a later restore of the peer's disk.
-	storeID, storePosition uint64
+	// positionIncarnation is the process that sent it.
+	storeID, storePosition, positionIncarnation uint64
 
 	// Until keepSessionsDeadline, the lease session and the log session stay open without a stream.
 	keepSessionsDeadline time.Duration
@@ -127,6 +128,7 @@ func (p *peer) runTick(now time.Duration) {
 	} else if p.engine.tickCount%leaseTickCount == 0 || p.leaseLink == nil {
 		p.requestLease(now)
 	}
+	p.savePosition()
 	p.sender.runTick(now)
 	p.source.RunTick(now)
 	for _, l := range p.accepted {
@@ -211,12 +213,12 @@ func (e *Engine) HandleMessage(session Session, message *Message) {
 	if header := message.header; l.isSourceUnregistered || l.lane == LaneBulk && header.GetTailOffer() != nil {
 		l.isSourceUnregistered = true // Its store ID may be outdated, and must not replace the known position.
 	} else if header.StoreId != p.storeID || header.StorePosition > p.storePosition {
-		p.storeID, p.storePosition = header.StoreId, header.StorePosition
+		p.storeID, p.storePosition, p.positionIncarnation = header.StoreId, header.StorePosition, l.incarnation
 	}
 	switch kind := message.header.Kind.(type) {
 	case *wire.PeerMessage_LeaseRequest:
 		p.grantLease(l, kind.LeaseRequest)
-		p.saveOwnerPosition(l.incarnation, message.header)
+		p.savePosition()
 	case *wire.PeerMessage_LeaseGrant:
 		l.hasGrant = true
 		p.applyGrant(kind.LeaseGrant)

@@ -2,9 +2,11 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/wire"
 	"github.com/epochvol/epochvol/test/knownissue"
 )
 
@@ -27,6 +29,28 @@ func TestRestoreIsReportedWhenItsEvidenceReturnsLate(t *testing.T) {
 		c.restartNode(c.owner)
 		c.electLeader(0)
 		c.waitUntil(c.task, recoveryTimeout, c.checkLossReported)
+	})
+}
+
+// Only the owner's last messages have its last position, and no later one causes that to be saved.
+func TestLastHeardPositionSurvivesTheObserversRestart(t *testing.T) {
+	runScenario(t, 1, untilEnd, func(c *scenario) {
+		c.writeBlocks(2, 2, 2)
+		heardPosition := uint64(c.owner.instance.store.GetPosition()) + 1
+		c.writeBlocks(2)
+		c.waitUntilTrue("the standby has the last write", func() bool { return c.hasWholeLog(c.standby) })
+		c.owner.cutPower()
+		c.beginOutage(c.owner, untilEnd)
+		c.task.SleepFor(time.Second)
+		c.standby.cutPower()
+		c.beginOutage(c.standby, 0)
+		c.task.SleepFor(5 * time.Second)
+		positions := c.standby.instance.getIdentity().OwnerPositions
+		if !slices.ContainsFunc(positions, func(saved *wire.OwnerPosition) bool {
+			return saved.Node == c.owner.name && saved.Position >= heardPosition
+		}) {
+			c.reportFailure("the standby has saved %v, expected position %d of %s", positions, heardPosition, c.owner.name)
+		}
 	})
 }
 

@@ -1,0 +1,13 @@
+# A node never saved the last position that it had heard
+
+**Found by** reading the code behind the limit of restored disks.
+
+**Symptom.** A node had heard a peer's later state, and restarted a second after that peer's failure. It then reported an older position, so a restore to a state between the two went unnoticed.
+
+**Cause.** A position was saved only on a lease request or a log batch, and skipped within 150 ms of the last save or while the disk stalled. The next message made up for that, but a failed peer sends none.
+
+**Fix.** Each tick saves a position that is heard and not saved, from any kind of message.
+
+**Cost.** The least time between two saves is unchanged. The additional commits were not measured.
+
+**Test.** `TestLastHeardPositionSurvivesTheObserversRestart`.
