@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -43,10 +44,11 @@ func (c *Client) checkNoLossSince(ctx context.Context, name string, startTime ti
 	}
 	for _, failover := range listing.GetFailovers() {
 		// The age is negative if list_time is absent, or the controller's clock was set back.
-		age := listing.GetListTime().AsTime().Sub(failover.GetFetchedTime().AsTime())
-		if failover.GetIsLossPossible() && failover.GetFetchedTime() != nil && age >= 0 && age < time.Since(startTime) {
+		commitTime := cmp.Or(failover.GetCommittedBeforeTime(), failover.GetFetchedTime())
+		age := listing.GetListTime().AsTime().Sub(commitTime.AsTime())
+		if failover.GetIsLossPossible() && commitTime != nil && age >= 0 && age < time.Since(startTime) {
 			return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(
-				"a failover may have lost acknowledged writes of %s (epoch %d began during the command): "+
+				"a failover may have lost acknowledged writes of %s (epoch %d may have begun during the command): "+
 					"see `epochvol failover show %s`, and repeat the command to clone the present state",
 				name, failover.GetNewEpoch(), name))
 		}

@@ -17,12 +17,13 @@ import (
 func TestCloneNoticesFailoverDuringItsLookup(t *testing.T) {
 	const outageTime, clockOffset = 20 * time.Second, time.Hour
 	for name, test := range map[string]struct {
-		failoverDelay                            time.Duration
+		failoverDelay, commitDuration            time.Duration
 		snapshot                                 string
 		isLossless, omitsListTime, expectRefusal bool
 	}{
 		"during the lookup":  {failoverDelay: 12 * time.Second, expectRefusal: true},
 		"before the command": {failoverDelay: -time.Second},
+		"committed late":     {failoverDelay: -time.Second, commitDuration: 2 * time.Second, expectRefusal: true},
 		"lossless":           {failoverDelay: 12 * time.Second, isLossless: true},
 		"of a snapshot":      {failoverDelay: 12 * time.Second, snapshot: "nightly"},
 		"earlier release":    {failoverDelay: -time.Second, omitsListTime: true},
@@ -43,6 +44,10 @@ func TestCloneNoticesFailoverDuringItsLookup(t *testing.T) {
 							IsLossPossible: !test.isLossless,
 							FetchedTime:    timestamppb.New(startTime.Add(clockOffset + test.failoverDelay)),
 						}}}
+						if test.commitDuration > 0 {
+							commitTime := startTime.Add(clockOffset + test.failoverDelay + test.commitDuration)
+							response.Failovers[0].CommittedBeforeTime = timestamppb.New(commitTime)
+						}
 						if !test.omitsListTime {
 							response.ListTime = timestamppb.New(time.Now().Add(clockOffset))
 						}

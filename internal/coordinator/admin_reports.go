@@ -53,6 +53,7 @@ func (c *Coordinator) describeFailover(g *group, volume *wire.VolumeRecord, repo
 		DetectedTime:              wire.ConvertTime(report.DetectedUnixNanoseconds),
 		SealedTime:                wire.ConvertTime(report.SealedUnixNanoseconds),
 		FetchedTime:               wire.ConvertTime(report.FetchedUnixNanoseconds),
+		CommittedBeforeTime:       wire.ConvertTime(c.getCommitBound(g, report)),
 	}
 	describeComparison(failover, report)
 	loss := findVolumeLoss(report, volume.Id)

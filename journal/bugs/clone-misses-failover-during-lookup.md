@@ -8,9 +8,9 @@
 
 **Fix.** If the listed source has ever had such a failover, the client also lists its reports. It refuses if one is younger than the command. `ListFailoversResponse.list_time` gives the age on the controller's clock, so the client's wall clock does not matter.
 
-A report has the time at which the fetch ended, and none for the commit. A failover that was between those two steps when the command began therefore counts as earlier than the command.
+The first version took the end of the fetch for the failover's time, and missed one that committed just after the command began. A record cannot hold the time of its own commit, and a second commit for each group would delay a region's failover. The controller therefore lists an upper bound, `committed_before_time`: when it saw the present epoch begin, or else its own start, or when the volume was writable again if that is earlier. A report without that last time can thus refuse a command that overlaps an election, which is then repeated.
 A difference between the clocks of two successive active controllers shifts the age by as much.
 
 **Cost.** One more call for each volume of a source that has such a report.
 
-**Test.** `TestCloneNoticesFailoverDuringItsLookup`.
+**Test.** `TestCloneNoticesFailoverDuringItsLookup` and `TestReportBoundsTheTimeOfItsCommit`.

@@ -2496,6 +2496,8 @@ type Failover struct {
 	MayExceedLossWindow *bool `protobuf:"varint,28,opt,name=may_exceed_loss_window,json=mayExceedLossWindow,proto3,oneof" json:"may_exceed_loss_window,omitempty"`
 	// The promoted copy has not been compared with the old owner's, so the report is open.
 	IsStandbyUncompared bool `protobuf:"varint,29,opt,name=is_standby_uncompared,json=isStandbyUncompared,proto3" json:"is_standby_uncompared,omitempty"`
+	// new_epoch was committed at or before this time, on the active controller's wall clock. An earlier release omits it.
+	CommittedBeforeTime *timestamppb.Timestamp `protobuf:"bytes,491,opt,name=committed_before_time,json=committedBeforeTime,proto3" json:"committed_before_time,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -2731,6 +2733,13 @@ func (x *Failover) GetIsStandbyUncompared() bool {
 		return x.IsStandbyUncompared
 	}
 	return false
+}
+
+func (x *Failover) GetCommittedBeforeTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CommittedBeforeTime
+	}
+	return nil
 }
 
 type ListFailoversRequest struct {
@@ -6172,7 +6181,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x17last_surviving_sequence\x18\x01 \x01(\x04R\x15lastSurvivingSequence\x12(\n" +
 	"\x10is_loss_possible\x18\x02 \x01(\bR\x0eisLossPossible\x124\n" +
 	"\x16loses_confirmed_writes\x18\x03 \x01(\bR\x14losesConfirmedWrites\x12%\n" +
-	"\x0eunsealed_nodes\x18\x04 \x03(\tR\runsealedNodes\"\xd2\v\n" +
+	"\x0eunsealed_nodes\x18\x04 \x03(\tR\runsealedNodes\"\xa3\f\n" +
 	"\bFailover\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x1b\n" +
 	"\told_epoch\x18\x02 \x01(\x04R\boldEpoch\x12\x1b\n" +
@@ -6207,7 +6216,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x16reporting_client_count\x18\x1a \x01(\rR\x14reportingClientCount\x12(\n" +
 	"\x10has_saved_writes\x18\x1b \x01(\bR\x0ehasSavedWrites\x128\n" +
 	"\x16may_exceed_loss_window\x18\x1c \x01(\bH\x03R\x13mayExceedLossWindow\x88\x01\x01\x122\n" +
-	"\x15is_standby_uncompared\x18\x1d \x01(\bR\x13isStandbyUncomparedB\x13\n" +
+	"\x15is_standby_uncompared\x18\x1d \x01(\bR\x13isStandbyUncompared\x12O\n" +
+	"\x15committed_before_time\x18\xeb\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x13committedBeforeTimeB\x13\n" +
 	"\x11_lost_write_countB\r\n" +
 	"\v_lost_bytesB\x17\n" +
 	"\x15_min_lost_write_countB\x19\n" +
@@ -6660,91 +6670,92 @@ var file_epochvol_v1_admin_proto_depIdxs = []int32{
 	78, // 24: epochvol.v1.Failover.fetched_time:type_name -> google.protobuf.Timestamp
 	78, // 25: epochvol.v1.Failover.survived_before_time:type_name -> google.protobuf.Timestamp
 	78, // 26: epochvol.v1.Failover.acknowledged_until_time:type_name -> google.protobuf.Timestamp
-	28, // 27: epochvol.v1.ListFailoversResponse.failovers:type_name -> epochvol.v1.Failover
-	78, // 28: epochvol.v1.ListFailoversResponse.list_time:type_name -> google.protobuf.Timestamp
-	78, // 29: epochvol.v1.LostWrite.time:type_name -> google.protobuf.Timestamp
-	78, // 30: epochvol.v1.LostWrite.old_owner_time:type_name -> google.protobuf.Timestamp
-	31, // 31: epochvol.v1.ListLostWritesResponse.lost_writes:type_name -> epochvol.v1.LostWrite
-	31, // 32: epochvol.v1.AddLostWritesRequest.lost_writes:type_name -> epochvol.v1.LostWrite
-	36, // 33: epochvol.v1.GetStatusResponse.regions:type_name -> epochvol.v1.Region
-	37, // 34: epochvol.v1.GetStatusResponse.nodes:type_name -> epochvol.v1.Node
-	38, // 35: epochvol.v1.GetStatusResponse.links:type_name -> epochvol.v1.Link
-	75, // 36: epochvol.v1.GetStatusResponse.protection_counts:type_name -> epochvol.v1.GetStatusResponse.ProtectionCountsEntry
-	76, // 37: epochvol.v1.GetStatusResponse.full_copy_counts:type_name -> epochvol.v1.GetStatusResponse.FullCopyCountsEntry
-	7,  // 38: epochvol.v1.GetStatusResponse.backfill:type_name -> epochvol.v1.Backfill
-	43, // 39: epochvol.v1.GetStatusResponse.busiest_volumes:type_name -> epochvol.v1.VolumeActivity
-	43, // 40: epochvol.v1.GetStatusResponse.slowest_volumes:type_name -> epochvol.v1.VolumeActivity
-	41, // 41: epochvol.v1.GetStatusResponse.controllers:type_name -> epochvol.v1.Controller
-	42, // 42: epochvol.v1.GetStatusResponse.lag_breaches:type_name -> epochvol.v1.LagBreach
-	78, // 43: epochvol.v1.LagBreach.time:type_name -> google.protobuf.Timestamp
-	78, // 44: epochvol.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
-	44, // 45: epochvol.v1.ListSnapshotsResponse.snapshots:type_name -> epochvol.v1.Snapshot
-	77, // 46: epochvol.v1.UpdateDrillResponse.uris:type_name -> epochvol.v1.UpdateDrillResponse.UrisEntry
-	78, // 47: epochvol.v1.UpdateDrillResponse.last_surviving_write_time:type_name -> google.protobuf.Timestamp
-	62, // 48: epochvol.v1.UpdateVolumeRequest.restore_completion:type_name -> epochvol.v1.RestoreCompletion
-	0,  // 49: epochvol.v1.UpdateVolumeResponse.volumes:type_name -> epochvol.v1.Volume
-	64, // 50: epochvol.v1.ListTenantsResponse.tenants:type_name -> epochvol.v1.Tenant
-	8,  // 51: epochvol.v1.AdminService.CreateVolumes:input_type -> epochvol.v1.CreateVolumesRequest
-	12, // 52: epochvol.v1.AdminService.ListVolumes:input_type -> epochvol.v1.ListVolumesRequest
-	14, // 53: epochvol.v1.AdminService.DeleteVolumes:input_type -> epochvol.v1.DeleteVolumesRequest
-	17, // 54: epochvol.v1.AdminService.ResizeVolume:input_type -> epochvol.v1.ResizeVolumeRequest
-	61, // 55: epochvol.v1.AdminService.UpdateVolume:input_type -> epochvol.v1.UpdateVolumeRequest
-	4,  // 56: epochvol.v1.AdminService.UpdateAttachments:input_type -> epochvol.v1.UpdateAttachmentsRequest
-	19, // 57: epochvol.v1.AdminService.VerifyVolume:input_type -> epochvol.v1.VerifyVolumeRequest
-	79, // 58: epochvol.v1.AdminService.GetVolumeCounters:input_type -> epochvol.v1.GetVolumeCountersRequest
-	22, // 59: epochvol.v1.AdminService.MoveVolumes:input_type -> epochvol.v1.MoveVolumesRequest
-	25, // 60: epochvol.v1.AdminService.PromoteVolume:input_type -> epochvol.v1.PromoteVolumeRequest
-	29, // 61: epochvol.v1.AdminService.ListFailovers:input_type -> epochvol.v1.ListFailoversRequest
-	32, // 62: epochvol.v1.AdminService.ListLostWrites:input_type -> epochvol.v1.ListLostWritesRequest
-	34, // 63: epochvol.v1.AdminService.AddLostWrites:input_type -> epochvol.v1.AddLostWritesRequest
-	39, // 64: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
-	80, // 65: epochvol.v1.AdminService.ListEvents:input_type -> epochvol.v1.ListEventsRequest
-	81, // 66: epochvol.v1.AdminService.ListIncidents:input_type -> epochvol.v1.ListIncidentsRequest
-	45, // 67: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
-	47, // 68: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
-	49, // 69: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
-	51, // 70: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
-	65, // 71: epochvol.v1.AdminService.CreateTenant:input_type -> epochvol.v1.CreateTenantRequest
-	67, // 72: epochvol.v1.AdminService.ListTenants:input_type -> epochvol.v1.ListTenantsRequest
-	69, // 73: epochvol.v1.AdminService.UpdateTenant:input_type -> epochvol.v1.UpdateTenantRequest
-	71, // 74: epochvol.v1.AdminService.DeleteTenant:input_type -> epochvol.v1.DeleteTenantRequest
-	53, // 75: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
-	55, // 76: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
-	57, // 77: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
-	59, // 78: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
-	11, // 79: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
-	13, // 80: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
-	16, // 81: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
-	18, // 82: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
-	63, // 83: epochvol.v1.AdminService.UpdateVolume:output_type -> epochvol.v1.UpdateVolumeResponse
-	5,  // 84: epochvol.v1.AdminService.UpdateAttachments:output_type -> epochvol.v1.UpdateAttachmentsResponse
-	20, // 85: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
-	82, // 86: epochvol.v1.AdminService.GetVolumeCounters:output_type -> epochvol.v1.VolumeCounters
-	24, // 87: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
-	26, // 88: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
-	30, // 89: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
-	33, // 90: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
-	35, // 91: epochvol.v1.AdminService.AddLostWrites:output_type -> epochvol.v1.AddLostWritesResponse
-	40, // 92: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
-	83, // 93: epochvol.v1.AdminService.ListEvents:output_type -> epochvol.v1.ListEventsResponse
-	84, // 94: epochvol.v1.AdminService.ListIncidents:output_type -> epochvol.v1.ListIncidentsResponse
-	46, // 95: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
-	48, // 96: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
-	50, // 97: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
-	52, // 98: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
-	66, // 99: epochvol.v1.AdminService.CreateTenant:output_type -> epochvol.v1.CreateTenantResponse
-	68, // 100: epochvol.v1.AdminService.ListTenants:output_type -> epochvol.v1.ListTenantsResponse
-	70, // 101: epochvol.v1.AdminService.UpdateTenant:output_type -> epochvol.v1.UpdateTenantResponse
-	72, // 102: epochvol.v1.AdminService.DeleteTenant:output_type -> epochvol.v1.DeleteTenantResponse
-	54, // 103: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
-	56, // 104: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
-	58, // 105: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
-	60, // 106: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
-	79, // [79:107] is the sub-list for method output_type
-	51, // [51:79] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	78, // 27: epochvol.v1.Failover.committed_before_time:type_name -> google.protobuf.Timestamp
+	28, // 28: epochvol.v1.ListFailoversResponse.failovers:type_name -> epochvol.v1.Failover
+	78, // 29: epochvol.v1.ListFailoversResponse.list_time:type_name -> google.protobuf.Timestamp
+	78, // 30: epochvol.v1.LostWrite.time:type_name -> google.protobuf.Timestamp
+	78, // 31: epochvol.v1.LostWrite.old_owner_time:type_name -> google.protobuf.Timestamp
+	31, // 32: epochvol.v1.ListLostWritesResponse.lost_writes:type_name -> epochvol.v1.LostWrite
+	31, // 33: epochvol.v1.AddLostWritesRequest.lost_writes:type_name -> epochvol.v1.LostWrite
+	36, // 34: epochvol.v1.GetStatusResponse.regions:type_name -> epochvol.v1.Region
+	37, // 35: epochvol.v1.GetStatusResponse.nodes:type_name -> epochvol.v1.Node
+	38, // 36: epochvol.v1.GetStatusResponse.links:type_name -> epochvol.v1.Link
+	75, // 37: epochvol.v1.GetStatusResponse.protection_counts:type_name -> epochvol.v1.GetStatusResponse.ProtectionCountsEntry
+	76, // 38: epochvol.v1.GetStatusResponse.full_copy_counts:type_name -> epochvol.v1.GetStatusResponse.FullCopyCountsEntry
+	7,  // 39: epochvol.v1.GetStatusResponse.backfill:type_name -> epochvol.v1.Backfill
+	43, // 40: epochvol.v1.GetStatusResponse.busiest_volumes:type_name -> epochvol.v1.VolumeActivity
+	43, // 41: epochvol.v1.GetStatusResponse.slowest_volumes:type_name -> epochvol.v1.VolumeActivity
+	41, // 42: epochvol.v1.GetStatusResponse.controllers:type_name -> epochvol.v1.Controller
+	42, // 43: epochvol.v1.GetStatusResponse.lag_breaches:type_name -> epochvol.v1.LagBreach
+	78, // 44: epochvol.v1.LagBreach.time:type_name -> google.protobuf.Timestamp
+	78, // 45: epochvol.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
+	44, // 46: epochvol.v1.ListSnapshotsResponse.snapshots:type_name -> epochvol.v1.Snapshot
+	77, // 47: epochvol.v1.UpdateDrillResponse.uris:type_name -> epochvol.v1.UpdateDrillResponse.UrisEntry
+	78, // 48: epochvol.v1.UpdateDrillResponse.last_surviving_write_time:type_name -> google.protobuf.Timestamp
+	62, // 49: epochvol.v1.UpdateVolumeRequest.restore_completion:type_name -> epochvol.v1.RestoreCompletion
+	0,  // 50: epochvol.v1.UpdateVolumeResponse.volumes:type_name -> epochvol.v1.Volume
+	64, // 51: epochvol.v1.ListTenantsResponse.tenants:type_name -> epochvol.v1.Tenant
+	8,  // 52: epochvol.v1.AdminService.CreateVolumes:input_type -> epochvol.v1.CreateVolumesRequest
+	12, // 53: epochvol.v1.AdminService.ListVolumes:input_type -> epochvol.v1.ListVolumesRequest
+	14, // 54: epochvol.v1.AdminService.DeleteVolumes:input_type -> epochvol.v1.DeleteVolumesRequest
+	17, // 55: epochvol.v1.AdminService.ResizeVolume:input_type -> epochvol.v1.ResizeVolumeRequest
+	61, // 56: epochvol.v1.AdminService.UpdateVolume:input_type -> epochvol.v1.UpdateVolumeRequest
+	4,  // 57: epochvol.v1.AdminService.UpdateAttachments:input_type -> epochvol.v1.UpdateAttachmentsRequest
+	19, // 58: epochvol.v1.AdminService.VerifyVolume:input_type -> epochvol.v1.VerifyVolumeRequest
+	79, // 59: epochvol.v1.AdminService.GetVolumeCounters:input_type -> epochvol.v1.GetVolumeCountersRequest
+	22, // 60: epochvol.v1.AdminService.MoveVolumes:input_type -> epochvol.v1.MoveVolumesRequest
+	25, // 61: epochvol.v1.AdminService.PromoteVolume:input_type -> epochvol.v1.PromoteVolumeRequest
+	29, // 62: epochvol.v1.AdminService.ListFailovers:input_type -> epochvol.v1.ListFailoversRequest
+	32, // 63: epochvol.v1.AdminService.ListLostWrites:input_type -> epochvol.v1.ListLostWritesRequest
+	34, // 64: epochvol.v1.AdminService.AddLostWrites:input_type -> epochvol.v1.AddLostWritesRequest
+	39, // 65: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
+	80, // 66: epochvol.v1.AdminService.ListEvents:input_type -> epochvol.v1.ListEventsRequest
+	81, // 67: epochvol.v1.AdminService.ListIncidents:input_type -> epochvol.v1.ListIncidentsRequest
+	45, // 68: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
+	47, // 69: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
+	49, // 70: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
+	51, // 71: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
+	65, // 72: epochvol.v1.AdminService.CreateTenant:input_type -> epochvol.v1.CreateTenantRequest
+	67, // 73: epochvol.v1.AdminService.ListTenants:input_type -> epochvol.v1.ListTenantsRequest
+	69, // 74: epochvol.v1.AdminService.UpdateTenant:input_type -> epochvol.v1.UpdateTenantRequest
+	71, // 75: epochvol.v1.AdminService.DeleteTenant:input_type -> epochvol.v1.DeleteTenantRequest
+	53, // 76: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
+	55, // 77: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
+	57, // 78: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
+	59, // 79: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
+	11, // 80: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
+	13, // 81: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
+	16, // 82: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
+	18, // 83: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
+	63, // 84: epochvol.v1.AdminService.UpdateVolume:output_type -> epochvol.v1.UpdateVolumeResponse
+	5,  // 85: epochvol.v1.AdminService.UpdateAttachments:output_type -> epochvol.v1.UpdateAttachmentsResponse
+	20, // 86: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
+	82, // 87: epochvol.v1.AdminService.GetVolumeCounters:output_type -> epochvol.v1.VolumeCounters
+	24, // 88: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
+	26, // 89: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
+	30, // 90: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
+	33, // 91: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
+	35, // 92: epochvol.v1.AdminService.AddLostWrites:output_type -> epochvol.v1.AddLostWritesResponse
+	40, // 93: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
+	83, // 94: epochvol.v1.AdminService.ListEvents:output_type -> epochvol.v1.ListEventsResponse
+	84, // 95: epochvol.v1.AdminService.ListIncidents:output_type -> epochvol.v1.ListIncidentsResponse
+	46, // 96: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
+	48, // 97: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
+	50, // 98: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
+	52, // 99: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
+	66, // 100: epochvol.v1.AdminService.CreateTenant:output_type -> epochvol.v1.CreateTenantResponse
+	68, // 101: epochvol.v1.AdminService.ListTenants:output_type -> epochvol.v1.ListTenantsResponse
+	70, // 102: epochvol.v1.AdminService.UpdateTenant:output_type -> epochvol.v1.UpdateTenantResponse
+	72, // 103: epochvol.v1.AdminService.DeleteTenant:output_type -> epochvol.v1.DeleteTenantResponse
+	54, // 104: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
+	56, // 105: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
+	58, // 106: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
+	60, // 107: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
+	80, // [80:108] is the sub-list for method output_type
+	52, // [52:80] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_epochvol_v1_admin_proto_init() }
