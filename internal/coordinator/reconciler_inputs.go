@@ -47,6 +47,7 @@ func (c *Coordinator) describePolicy(record *wire.GroupRecord) reconciler.Policy
 	policy := reconciler.Policy{
 		HasMirror:      cluster.Replication.Mirror,
 		IsAwayFromHome: record.Owner.Region != record.HomeRegion,
+		IsSynchronous:  record.HasSynchronousVolume(),
 		MayShareRegion: c.hasFormatVersion(4),
 		MoveRegion:     record.TargetRegion,
 		StandbyRegion:  record.GetTargetStandbyRegion(),

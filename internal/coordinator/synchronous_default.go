@@ -1,10 +1,6 @@
 package coordinator
 
-import (
-	"slices"
-
-	"github.com/epochvol/epochvol/internal/wire"
-)
+import "github.com/epochvol/epochvol/internal/wire"
 
 // A synchronous volume from before format version 4 has no remote_copies. It gets the default of a
 // new one once its witness's node has free space for the copy, and is building no other such copy.
@@ -12,8 +8,7 @@ import (
 
 // lacksSynchronousDefault reports whether record has a synchronous volume, and no chosen remote_copies.
 func (c *Coordinator) lacksSynchronousDefault(record *wire.GroupRecord) bool {
-	return record.RemoteCopies == 0 && c.hasFormatVersion(4) &&
-		slices.ContainsFunc(record.Volumes, (*wire.VolumeRecord).GetIsSynchronous)
+	return record.RemoteCopies == 0 && c.hasFormatVersion(4) && record.HasSynchronousVolume()
 }
 
 func (c *Coordinator) planSynchronousDefault(g *group, edit *recordEdit, p *placementBatch) {

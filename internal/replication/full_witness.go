@@ -19,7 +19,13 @@ func (s *stream) isFullWitness() bool { return s != nil && s.follower.GetIsFullW
 func (p *peer) isFullForCopies() bool { return p.space != nil && p.space.FreeBytes == 0 }
 
 // needsLogForCopy reports whether the witness is to receive the log even if the standby is current.
-func (s *stream) needsLogForCopy() bool { return s.isFullWitness() && !s.peer.isFullForCopies() }
+// A permanent copy gets it at any fill, since the owner then admits only overwrites.
+func (s *stream) needsLogForCopy() bool {
+	if s.peer.isFullForCopies() {
+		return s.isFullWitness() && s.hasCopy() && s.owner.group.isWitnessCopyPermanent()
+	}
+	return s.isFullWitness() || s.owner.hasOnlyComparedCopy()
+}
 
 // A full witness that falls LossWindow behind begins a new range, and slows no writer. Each range
 // enlarges its confirmations and retains versions, so maxFullWitnessRangeCount bounds their number.

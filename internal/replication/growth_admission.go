@@ -67,7 +67,7 @@ func (o *owner) findGrowthSpace(w *write, now time.Duration) store.SpaceState {
 	if w.growth.effect == effectOverwrite && len(w.record.Data) == 0 || w.growth.effect == effectReduction {
 		return store.SpaceAvailable
 	}
-	state := o.findRemoteGrowthSpace(w, now)
+	state := max(o.findRemoteGrowthSpace(w, now), o.findWitnessCopySpace(w, now))
 	if w.growth.effect != effectOverwrite {
 		state = max(state, o.findLocalGrowthSpace(w.getRequiredBytes()))
 	}

@@ -14,7 +14,7 @@ type roleIndex struct {
 	evictableMirrors []*group
 	// witnesses includes each former witness that has had a relay pin.
 	witnesses []*group
-	// evictableWitnessCount is the number of full witnesses whose group has a complete standby.
+	// evictableWitnessCount is the number of full witnesses whose copy the controller would evict.
 	evictableWitnessCount int
 	// promotionPeerNames are the followers of the groups whose mirror copy this node holds.
 	promotionPeerNames []string
@@ -101,7 +101,7 @@ func (x *roleIndex) addGroup(g *group) {
 	if role == wire.Role_ROLE_STANDBY || role == wire.Role_ROLE_WITNESS {
 		x.addTailHolders(g.metadata.Record)
 	}
-	if g.membership.GetIsFullWitness() && g.hasCompleteStandby() {
+	if g.membership.GetIsFullWitness() && g.hasCompleteStandby() && !g.isWitnessCopyPermanent() {
 		x.evictableWitnessCount++
 	}
 	if role == wire.Role_ROLE_WITNESS || g.witnessRelay.pin != nil {

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/capacity"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
 // Only a commit of the record evicts a second remote copy. The controller makes one once the node
@@ -11,6 +13,28 @@ import (
 
 // witnessEvictionTimeout bounds the wait for the next such commit, and for the space that it frees.
 const witnessEvictionTimeout = 15 * time.Second
+
+// isWitnessCopyPermanent reports whether the group has a second remote copy that gives way to no write.
+func (g *group) isWitnessCopyPermanent() bool {
+	if !g.summary.hasSynchronousVolume {
+		return false
+	}
+	record := g.metadata.Record
+	witness, standby := record.FindFullWitness(), record.FindCountedFollower(wire.Role_ROLE_STANDBY)
+	return witness != nil && witness.Member.Region != standby.GetMember().GetRegion()
+}
+
+// findWitnessCopySpace applies the growth limit of a permanent second remote copy to w. Beyond that
+// limit, the copy would take the space of its node's standbys, and then stop following the log.
+func (o *owner) findWitnessCopySpace(w *write, now time.Duration) store.SpaceState {
+	s := o.witness
+	if w.growth.effect == effectOverwrite || !s.isFullWitness() || !s.hasLease(now) || !s.hasCopy() ||
+		!o.group.isWitnessCopyPermanent() {
+		return store.SpaceAvailable
+	}
+	state, _ := s.findGrowthSpace(w, now)
+	return state
+}
 
 type witnessEviction struct {
 	// copyCount is the number of evictable second remote copies at the last tick.

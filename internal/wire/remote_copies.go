@@ -1,5 +1,7 @@
 package wire
 
+import "slices"
+
 // MaxRemoteCopies is the number of full copies in other regions: the standby's and the witness's.
 const MaxRemoteCopies = 2
 
@@ -8,6 +10,11 @@ func (r *GroupRecord) CountRemoteCopies() uint32 { return max(r.GetRemoteCopies(
 
 // NeedsWitnessCopy reports whether the witness is to hold a full copy.
 func (r *GroupRecord) NeedsWitnessCopy() bool { return r.GetRemoteCopies() > 1 }
+
+// HasSynchronousVolume reports whether a volume of the group is in synchronous mode.
+func (r *GroupRecord) HasSynchronousVolume() bool {
+	return slices.ContainsFunc(r.GetVolumes(), (*VolumeRecord).GetIsSynchronous)
+}
 
 // FindFullWitness returns the counted witness if it is to hold a full copy, and otherwise nil.
 func (r *GroupRecord) FindFullWitness() *Follower {

@@ -147,10 +147,16 @@ func (s *departureSearch) selectGroups(n *candidate, role wire.Role, isEnough fu
 // FindDestination returns a node with room that could take role from the node called name, or "".
 func (b *Batch) FindDestination(record *wire.GroupRecord, name string, role wire.Role) string {
 	region := b.candidates[name].record.Region
-	if role != RoleOwner {
-		return b.findSpareNode(Request{Record: record, Owner: record.Owner.Node, Region: region, Role: role})
+	if role == RoleOwner {
+		return b.FindSuccessor(record, false)
 	}
-	return b.FindSuccessor(record, false)
+	destination := b.findSpareNode(Request{Record: record, Owner: record.Owner.Node, Region: region, Role: role})
+	// A second remote copy starts only below a lower limit than a standby's, and a synchronous group needs it.
+	needsWitnessCopy := record.FindFullWitness().GetMember().GetNode() == name && record.HasSynchronousVolume()
+	if destination != "" && needsWitnessCopy && !b.CanStoreFurtherCopy(destination, record) {
+		return ""
+	}
+	return destination
 }
 
 // findAvailableFollower returns the counted follower with role if its store is available, or nil.

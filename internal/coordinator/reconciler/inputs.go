@@ -30,6 +30,8 @@ type Policy struct {
 	MirrorCopyRegion string
 	// WitnessContent is Full for a group with two remote copies.
 	WitnessContent replicaset.Content
+	// IsSynchronous means that the group has a synchronous volume.
+	IsSynchronous bool
 	// MayShareRegion permits two remote followers in one region. Earlier formats cannot record that.
 	MayShareRegion bool
 	// MoveRegion is the region that a planned move leads to, or empty.

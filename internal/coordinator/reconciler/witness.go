@@ -71,7 +71,7 @@ func (p *planner) chooseWitnessCopy(t remoteTarget) *replicaset.Assignment {
 			holder = p.createAssignment(name, replicaset.Witness)
 			holder.Content = replicaset.Full
 		}
-	case node.IsEvictingWitnesses && witness.ReceivesLog() && p.Replicas.IsReplacedByStandby(witness):
+	case witness.ReceivesLog() && p.mustEvictWitnessCopy(witness) && p.Replicas.IsReplacedByStandby(witness):
 		if node.CanEvictWitnessCopy {
 			holder.Content = replicaset.LogOnly
 		}
@@ -80,6 +80,16 @@ func (p *planner) chooseWitnessCopy(t remoteTarget) *replicaset.Assignment {
 			"for writes. %s", node.Node, SpaceAdvice)
 	}
 	return holder
+}
+
+// mustEvictWitnessCopy reports whether replica, a second remote copy, gives its space to writes.
+// A synchronous group keeps one copy in each remote region, unless that copy has no room to become
+// complete: its flushes would otherwise rely on a standby whose disk may be lost while its node is down.
+func (p *planner) mustEvictWitnessCopy(replica *replicaset.Replica) bool {
+	node := p.cluster.GetNode(replica.Node)
+	isStalled := replica.Progress.IsReported && !replica.Progress.IsComplete && node.IsCopyPaused
+	isBesideStandby := p.getCountedNode(replicaset.Standby).Region == replica.Region
+	return node.IsEvictingWitnesses && (!p.Policy.IsSynchronous || isStalled || isBesideStandby)
 }
 
 // chooseWitnessCopyNode returns the node that gets the second remote copy now, or "".
@@ -141,7 +151,7 @@ func (p *planner) listReusableWitnessCopies(t remoteTarget) (names []string) {
 	for _, r := range p.Replicas.Replicas {
 		isInWitnessRegion := r.Region != p.Owner.Region &&
 			(r.Region != standbyRegion || sharesRegion && !p.hasCompleteWitness())
-		if isInWitnessRegion && r.IsPermanentRemoteCopy() && !p.cluster.GetNode(r.Node).IsEvictingWitnesses {
+		if isInWitnessRegion && r.IsPermanentRemoteCopy() && !p.mustEvictWitnessCopy(&r) {
 			names = append(names, r.Node)
 		}
 	}
