@@ -258,7 +258,7 @@ func (c *Coordinator) sendSeals(task *eventloop.Task, recoveries []*recovery) {
 		member, request := n.getMember(), &wire.SealRequest{IsPreview: items[0].isPreview}
 		for _, r := range items {
 			request.Records = append(request.Records, r.record)
-			request.StoresMirrorTail = request.StoresMirrorTail || r.cause == causeHandover
+			request.StoresMirrorTail = request.StoresMirrorTail || r.mustStoreMirrorTail()
 		}
 		for index, result := range c.callSeal(task, n, request, getSealTimeout(request)) {
 			if result.IsSuperseded || len(result.Ranges) == 0 {
@@ -268,6 +268,13 @@ func (c *Coordinator) sendSeals(task *eventloop.Task, recoveries []*recovery) {
 			}
 		}
 	})
+}
+
+// mustStoreMirrorTail reports whether the mirror's seal makes its tail durable. A handover then needs no
+// fetch. A failover to another region may take its fork from that tail, and the new owner's disk must not be the only one with it.
+func (r *recovery) mustStoreMirrorTail() bool {
+	mayLeaveRegion := r.cause == causeNodeLoss || r.cause == causeDiskLoss || r.cause == causePromote
+	return !r.isPreview && (r.cause == causeHandover || mayLeaveRegion)
 }
 
 // isRestartedOwner reports whether n runs a later process than the epoch's. That one cannot be fenced
@@ -333,7 +340,7 @@ func (c *Coordinator) chooseCandidate(r *recovery) error {
 		return fmt.Errorf("recovery waits for node %s, since its mirror cannot take over", record.Owner.Node)
 	case r.cause == causeNodeLoss && !choice.isLossless:
 		return c.createNodeWaitError(r)
-	case r.cause == causeMove && standby != nil && choice.intactOwner != nil:
+	case standby != nil && choice.intactOwner != nil && (r.cause == causeMove || r.selectsReferenceStandby()):
 		r.candidate = standby
 		return nil
 	case r.cause.isPlanned() && choice.intactOwner != nil:
@@ -393,6 +400,9 @@ func (c *Coordinator) commitEpochs(task *eventloop.Task, recoveries []*recovery)
 			if !r.isPreview && r.group.record.Epoch == r.record.Epoch {
 				r.group.completedCandidate = r.candidate.member
 			}
+			continue
+		}
+		if r.err = c.checkUncomparedCandidate(r); r.err != nil {
 			continue
 		}
 		// The compare-and-swap would fail, and the cache may lack the group and the nodes of an outdated record.

@@ -15,7 +15,8 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// If the owner fails before a returned standby is compared, that standby takes over. A difference
+// If the owner's region or disk is lost before a returned standby is compared, or the operator ends the
+// wait for its node, that standby takes over. A difference
 // then does not show which copy is wrong, so the record names the former owner's copy as the
 // reference, and no comparison discards a copy until the reference has matched or is the owner again.
 //
@@ -52,6 +53,17 @@ func (c *Coordinator) usesUncomparedCopy(r *recovery) bool {
 		isUncompared := c.needsComparison(r.record, follower) || isReferenceCopy(r.record, follower)
 		return (follower == candidate || fetchesWholeCopy) && isUncompared
 	})
+}
+
+// checkUncomparedCandidate makes a node's failure wait for that node. Its disk probably has the correct
+// copy, and the candidate would serve one that may differ, under the same export name. An owner that has
+// yet to match a reference proves nothing, and its replacement begins a generation.
+func (c *Coordinator) checkUncomparedCandidate(r *recovery) error {
+	if r.cause != causeNodeLoss || r.record.ReferenceCopy != nil || !c.usesUncomparedCopy(r) {
+		return nil
+	}
+	return c.advisePromotion(r, fmt.Sprintf("recovery waits for node %s, since the copy on node %s has not been compared "+
+		"with it. If it cannot return, `%s` serves that copy", r.record.Owner.Node, r.candidate.member.Node, promoteCommand))
 }
 
 // markFetchingCandidates lists as unverified each remote candidate that is about to fetch its older
@@ -137,6 +149,12 @@ func isReferenceCopy(record *wire.GroupRecord, follower *wire.Follower) bool {
 // selectsReferenceMirror reports whether r is the operator's choice of a reference that is the mirror.
 func (r *recovery) selectsReferenceMirror() bool {
 	return r.isForced && isReferenceCopy(r.record, r.localCopy)
+}
+
+// selectsReferenceStandby reports whether r is the operator's choice of a reference that is the standby.
+// A full witness would otherwise be preferred, although it may have been filled from the uncompared owner.
+func (r *recovery) selectsReferenceStandby() bool {
+	return r.isForced && isReferenceCopy(r.record, r.record.FindCountedFollower(wire.Role_ROLE_STANDBY))
 }
 
 // describeReferenceWait returns why a move to standby waits until the reference has replaced it, or "".

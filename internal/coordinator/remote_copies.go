@@ -49,9 +49,12 @@ func (c *Coordinator) applyCreatedRemoteCopies(request *epochvolv1.CreateVolumes
 // rankRemoteCopy orders the candidates of a group with two remote copies, whose ends usually differ
 // by a few writes. The rank is 2 for the counted or suspended standby and 1 for any other replica,
 // if that needs neither a long fetch nor a comparison. Otherwise it is 0.
+// A group has two such copies too while the witness keeps a rebuilt one beside an uncompared standby.
 func (c *Coordinator) rankRemoteCopy(r *recovery, replica *sealedReplica) int {
 	follower, end := r.record.FindFollower(replica.member.Node), replica.getCompleteEnd()
-	if !r.record.NeedsWitnessCopy() || follower == nil || end < replica.getEnd() || c.needsComparison(r.record, follower) {
+	standby := r.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
+	mayReplaceStandby := end > 0 && r.record.ReferenceCopy == nil && standby != nil && c.needsComparison(r.record, standby)
+	if !r.record.NeedsWitnessCopy() && !mayReplaceStandby || follower == nil || end < replica.getEnd() || c.needsComparison(r.record, follower) {
 		return 0
 	}
 	missingDuration := time.Duration(r.choice.forkUnixNanoseconds - replica.EndUnixNanoseconds).Abs()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/replicaset"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -78,6 +79,8 @@ func (c *Coordinator) reportUncomparedOwner(r *recovery, next *wire.GroupRecord)
 	mayChangeContent := r.record.ReferenceCopy != nil && c.usesUncomparedCopy(r)
 	if isMismatchNew || mayChangeContent {
 		beginGeneration(next, r.report, causeCopyMismatch)
+	} else if r.record.ReferenceCopy == nil && c.getStoreState(next.ReferenceCopy) == replicaset.StoreLost {
+		beginGeneration(next, r.report, causeCopyUncompared) // No comparison will follow.
 	}
 	next.HasCopyMismatch = next.HasCopyMismatch || isMismatchNew
 	switch {

@@ -69,7 +69,7 @@ func (e *Engine) sealAndDescribeGroups(request *wire.SealRequest, reply func(*wi
 		}
 		results[index] = g.describeReplica(now)
 		results[index].UndoneDeletions = g.metadata.UndoneDeletions
-		if request.StoresMirrorTail && results[index].IsMirrorComplete {
+		if request.StoresMirrorTail && g.mirror != nil {
 			g.storeMirrorTail()
 			results[index].IsMirrorTailStored = g.end >= g.mirror.getEnd()
 		}

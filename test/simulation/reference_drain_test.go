@@ -38,6 +38,7 @@ func (c *scenario) failOverFromDrainingOwner() {
 	c.failOverToDivergentStandby(func() {
 		c.stopNode(c.owner)
 		c.drainNode(c.owner)
+		c.promoteUncomparedStandby()
 	})
 	c.task.SleepFor(recoveryTimeout)
 	if state := c.group.record.FindFollower(c.owner.name).GetState(); state != wire.FollowerState_FOLLOWER_STATE_RETIRED {

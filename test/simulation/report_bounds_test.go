@@ -90,5 +90,7 @@ func (e *epochModel) hasOnlyContentChanged(lastRecord *wire.GroupRecord) bool {
 		last := lastRecord.Reports[count-1]
 		isUnproven = last.CopyComparison == wire.CopyComparison_COPY_COMPARISON_IMPOSSIBLE && !last.IsLossPossible
 	}
-	return isUnproven && e.report.GetIsLossPossible() && e.report.IsComplete
+	replacesLostDisk := e.report.GetReason() == "disk_loss" &&
+		e.report.CopyComparison == wire.CopyComparison_COPY_COMPARISON_PENDING
+	return (isUnproven || replacesLostDisk) && e.report.GetIsLossPossible() && e.report.IsComplete
 }

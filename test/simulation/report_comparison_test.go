@@ -17,7 +17,7 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// Scenarios in which a node's failure promotes a standby before its comparison. Such a failover
+// Scenarios in which a standby is promoted before its comparison, after a node's failure. Such a failover
 // has a lossless fork, so only the comparison can show that the volume's content has changed.
 
 // returnStandbyUncompared leaves the standby complete and current, with its comparison blocked.
@@ -28,13 +28,19 @@ func (c *scenario) returnStandbyUncompared() {
 	c.task.SleepFor(10 * time.Second)
 }
 
+// promoteUncomparedStandby runs the command that ends the wait for the failed owner's node.
+func (c *scenario) promoteUncomparedStandby() {
+	c.waitUntilBlockedReason("has not been compared")
+	c.waitUntilPromoted()
+}
+
 // failOverWithoutComparison ends in epoch 2, with the former owner down and comparisons blocked.
 func (c *scenario) failOverWithoutComparison() {
 	c.callFaultPercent = 0
 	c.commitLocalCopies(1)
 	c.returnStandbyUncompared()
 	c.stopNode(c.owner)
-	c.waitUntilEpoch(2)
+	c.promoteUncomparedStandby()
 	c.requireVolumeGeneration(1)
 	c.requireUncomparedReport(2)
 }
@@ -217,7 +223,7 @@ func TestEarlierDrainKeepsTheReferenceCopy(t *testing.T) {
 		c.returnStandbyUncompared()
 		c.stopNode(c.owner)
 		c.drainNode(c.owner)
-		c.waitUntilEpoch(2)
+		c.promoteUncomparedStandby()
 		c.network.isCallLost = nil
 		c.waitUntilBlockedReason("node drain " + c.owner.name + " --force")
 		if c.task.SleepFor(time.Minute); c.group.record.ReferenceCopy == nil {
@@ -234,7 +240,7 @@ func TestEarlierDrainContinuesOnceTheReferenceHasMatched(t *testing.T) {
 		c.returnStandbyUncompared()
 		c.stopNode(c.owner)
 		c.drainNode(c.owner)
-		c.waitUntilEpoch(2)
+		c.promoteUncomparedStandby()
 		c.task.SleepFor(20 * time.Second)
 		c.endAllFaults()
 		c.network.isCallLost = nil

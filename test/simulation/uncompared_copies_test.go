@@ -106,6 +106,7 @@ func TestFormerOwnerRepairsUncomparedStandbyAfterNodeFailure(t *testing.T) {
 		c.promoteDivergentStandby(func() {
 			c.owner.killProcess()
 			c.beginOutage(c.owner, untilEnd)
+			c.promoteUncomparedStandby()
 		})
 		c.waitUntilEpoch(3)
 		c.requireCorrectCopies()
