@@ -51,6 +51,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Copies on full nodes, unreachable successors and busy peers](lost-copies.md)
 - [One reconciler for a group's followers](reconciler.md)
 - [When a controller may discard a copy](discarding-copies.md)
+- [Limits that lose data: what could be removed](data-limits.md)
 - [Replicas while a region is down](replica-policy.md)
 
 ## Store and space

@@ -1091,6 +1091,83 @@
     - file: internal/replication/discard.go
       old: " && g.isOwnerProven() && !g.hasLostRemoteStore()"
       new: ""
+- name: synchronous-witness-copy-evicted
+  rule: A synchronous group keeps its second remote copy on a full node
+  test: TestFlushOnFullWitnessNodeDoesNotRelyOnTheStandby
+  edits:
+    - file: internal/coordinator/reconciler/witness.go
+      old: "(!p.Policy.IsSynchronous ||"
+      new: "(true ||"
+- name: permanent-witness-copy-gets-no-log
+  rule: A permanent second remote copy receives the log at any fill
+  test: TestFlushOnFullWitnessNodeDoesNotRelyOnTheStandby
+  edits:
+    - file: internal/replication/full_witness.go
+      old: "s.hasCopy() && s.owner.group.isWitnessCopyPermanent()"
+      new: "false"
+- name: permanent-witness-copy-grows
+  rule: A permanent second remote copy obeys its node's growth limit
+  test: TestSynchronousVolumeDoesNotGrowBeyondItsWitnessNodesLimit
+  edits:
+    - file: internal/replication/witness_eviction.go
+      old: "!o.group.isWitnessCopyPermanent()"
+      new: "true"
+- name: permanent-witness-copy-moved-without-room
+  rule: A permanent second remote copy moves only to a node with room for it
+  test: TestRebalancingKeepsWitnessCopyOfSynchronousVolume
+  edits:
+    - file: internal/coordinator/placement/balance.go
+      old: "!b.CanStoreFurtherCopy(destination, record)"
+      new: "false"
+- name: node-failure-promotes-uncompared-standby
+  rule: A node's failure waits for the owner of an uncompared standby
+  test: TestNodeFailureWaitsForTheOwnerOfAnUncomparedStandby
+  edits:
+    - file: internal/coordinator/reference_copy.go
+      old: "if r.cause != causeNodeLoss ||"
+      new: "if true ||"
+- name: uncompared-standby-preferred
+  rule: A failover prefers a rebuilt copy to an uncompared standby
+  test: TestRegionFailoverPrefersRebuiltCopyToUncomparedStandby
+  edits:
+    - file: internal/coordinator/remote_copies.go
+      old: "mayReplaceStandby := end > 0 &&"
+      new: "mayReplaceStandby := false &&"
+- name: rebuilt-copy-falls-behind
+  rule: A rebuilt copy receives the log until the standby is compared
+  test: TestRegionFailoverPrefersRebuiltCopyToUncomparedStandby
+  edits:
+    - file: internal/replication/full_witness.go
+      old: "s.isFullWitness() || s.owner.hasOnlyComparedCopy()"
+      new: "s.isFullWitness()"
+- name: uncompared-standby-keeps-export-name
+  rule: An uncompared standby replaces a lost disk in a new generation
+  test: TestDiskLossPromotesUncomparedStandbyInANewGeneration
+  edits:
+    - file: internal/coordinator/report_comparison.go
+      old: "r.record.ReferenceCopy == nil && c.getStoreState"
+      new: "false && c.getStoreState"
+- name: forced-promotion-skips-reference
+  rule: A forced promotion prefers the reference to a full witness
+  test: TestForcedPromotionPrefersTheReferenceToAFullWitness
+  edits:
+    - file: internal/coordinator/recovery.go
+      old: " || r.selectsReferenceStandby()"
+      new: ""
+- name: failover-leaves-mirror-tail-in-memory
+  rule: A mirror stores its tail before a failover to another region counts it
+  test: TestMirrorCrashAndDiskLossAfterFailoverNeedNoForce
+  edits:
+    - file: internal/replication/seal.go
+      old: "request.StoresMirrorTail && g.mirror != nil"
+      new: "request.StoresMirrorTail && results[index].IsMirrorComplete"
+- name: last-heard-position-unsaved
+  rule: A node saves a peer's last position without a further message
+  test: TestLastHeardPositionSurvivesTheObserversRestart
+  edits:
+    - file: internal/replication/peer.go
+      old: "\tp.savePosition()\n\tp.sender"
+      new: "\tp.sender"
 - name: eviction-shown-as-exposed
   rule: An unheard standby does not expose a group whose remote prefix is whole
   test: TestEvictedCopyLeavesTheVolumeDegraded
@@ -3057,8 +3134,8 @@
   test: TestLostRemoteDiskHoldsNoFlushWithTwoCopies
   edits:
     - file: internal/replication/full_witness.go
-      old: "return s.isFullWitness() && !s.peer.isFullForCopies()"
-      new: "return false"
+      old: "return s.isFullWitness() || s.owner"
+      new: "return s.owner"
 - name: absent-standby-blocks-full-witness
   rule: An absent standby is suspended while the witness has a full copy
   test: TestAbsentStandbyDoesNotBlockFailoverToFullWitness
