@@ -217,7 +217,7 @@ func (c *Coordinator) sealReplicas(task *eventloop.Task, recoveries []*recovery)
 			if r.err == nil {
 				r.err = c.omitUnreadableSources(r)
 			}
-			if r.err == nil && r.cause != causePromote {
+			if r.err == nil && r.cause != causePromote && c.checkUncomparedCandidate(r) == nil {
 				r.group.withdrawPromotionAdvice()
 			}
 			if r.err != nil || r.isPreview || r.choice.leaseRemaining == 0 {

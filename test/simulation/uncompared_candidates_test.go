@@ -30,6 +30,9 @@ func TestNodeFailureWaitsForTheOwnerOfAnUncomparedStandby(t *testing.T) {
 						c.reportFailure("node %s has replaced the owner: %s", c.group.record.Owner.Node, describeRecord(c.group.record))
 					}
 				}
+				if warningCount := c.pathCounts["log: groups could not recover"]; warningCount > 5 {
+					c.reportFailure("the reason of the wait has changed %d times", warningCount)
+				}
 				c.endAllFaults()
 				c.network.isCallLost = nil
 				c.requireCorrectCopies()
