@@ -82,9 +82,10 @@ func (s *Store) planCollection() {
 		}
 		s.queue.victims.pushItem(plannedVictim{victim, s.captureLiveBlocks(victim)})
 	}
-	missingBytes := int64(0)
+	// The current victim needs targets too, and tables and short runs leave some free slots unused.
+	missingBytes := int64(s.options.SegmentBytes)
 	for _, victim := range s.queue.victims.listItems() {
-		missingBytes += int64(victim.LiveBytes)
+		missingBytes += int64(victim.LiveBytes + victim.LiveBytes/4)
 	}
 	for _, target := range s.queue.targets.listItems() {
 		missingBytes -= int64(target.LengthBytes - target.LiveBytes)

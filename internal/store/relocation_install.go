@@ -42,7 +42,7 @@ func (s *Store) installRelocation(r *relocation) error {
 // installation is the outcome for each live block of a relocation.
 type installation struct {
 	reads []blockRead
-	// destinations has the copy of each read, or index.DiscardLocation.
+	// destinations has the copy of each read at its bufferIndex, or index.DiscardLocation.
 	destinations []segment.Location
 	moves        []referenceMove
 	// retriedReads have no valid copy. Their checksums are those of their references.
@@ -51,13 +51,12 @@ type installation struct {
 
 // listDestinations returns installation.destinations.
 func (r *relocation) listDestinations() []segment.Location {
-	destinations, copyIndex := make([]segment.Location, len(r.reads)), 0
-	for readIndex := range r.reads {
-		destinations[readIndex] = index.DiscardLocation
-		if copyIndex < len(r.copies) && r.copiedReads[copyIndex].Location == r.reads[readIndex].Location {
-			destinations[readIndex] = r.copies[copyIndex].Location
-			copyIndex++
-		}
+	if len(r.reads) == 0 {
+		return nil
+	}
+	destinations := slices.Repeat([]segment.Location{index.DiscardLocation}, r.reads[len(r.reads)-1].bufferIndex+1)
+	for copyIndex := range r.copiedReads {
+		destinations[r.copiedReads[copyIndex].bufferIndex] = r.copies[copyIndex].Location
 	}
 	return destinations
 }
@@ -72,7 +71,7 @@ func (s *Store) installCopies(r *relocation) error {
 			uncertainIndexes = append(uncertainIndexes, readIndex)
 			return
 		}
-		found, destination := s.findOnlyReference(&r.reads[readIndex]), i.destinations[readIndex]
+		found, destination := s.findOnlyReference(&r.reads[readIndex]), i.destinations[r.reads[readIndex].bufferIndex]
 		if destination != index.DiscardLocation || isOverwritten(found) {
 			i.moves = append(i.moves, referenceMove{found, destination})
 		} else {
@@ -102,7 +101,7 @@ func (s *Store) verifyByLookup(i *installation, readIndexes []int) error {
 	}
 	return s.findReferences(blocks, func(blockIndex int, found heldReference) {
 		readIndex := readIndexes[blockIndex]
-		switch read, destination := i.reads[readIndex], i.destinations[readIndex]; {
+		switch read, destination := i.reads[readIndex], i.destinations[i.reads[readIndex].bufferIndex]; {
 		case found.Location != read.Location:
 		case destination != index.DiscardLocation && isCopyValid(found.BlockReference, read.Checksum):
 			i.moves = append(i.moves, referenceMove{found, destination})

@@ -63,23 +63,43 @@ func (s *Store) selectReuseTargets() {
 	s.space.hasReuseTargets.Store(len(s.applied.reuseTargets) > 0)
 }
 
-// assignFreeSlots sets the copies and the slotWrites of r for as many of its copiedReads as targets have room for.
+// assignFreeSlots sets the copies and the slotWrites of r for as many of its copiedReads as targets
+// have room for, and moves those to the front.
 func (s *Store) assignFreeSlots(r *relocation) error {
-	c := &s.collection
-	r.copies, r.slotWrites = make([]log.BlockReference, 0, len(r.copiedReads)), nil
-	for len(r.copies) < len(r.copiedReads) {
-		if err := s.openTarget(); err != nil || c.slotWriter == nil {
+	c, readCount := &s.collection, len(r.copiedReads)
+	units := makeBlockUnits(r.copiedReads)
+	r.copiedReads, r.copies, r.slotWrites = r.copiedReads[:0], make([]log.BlockReference, 0, readCount), nil
+	for len(r.copies) < readCount {
+		if err := s.openTarget(); err != nil {
 			return err
 		}
-		for len(r.copies) < len(r.copiedReads) && !c.slotWriter.IsFull() {
-			read := &r.copiedReads[len(r.copies)]
-			address := c.slotWriter.AddBlock(read.BlockIdentity, getBlockData(r.buffer, read.bufferIndex))
-			r.copies = append(r.copies, log.BlockReference{Location: address})
+		if c.slotWriter == nil {
+			r.copiedReads = append(r.copiedReads, units.listRemainingReads()...)
+			return nil
+		}
+		for len(r.copies) < readCount && !c.slotWriter.IsFull() {
+			r.assignUnit(c.slotWriter, &units)
 		}
 		requests, table := c.slotWriter.EncodeWrites()
 		r.slotWrites = append(r.slotWrites, slotWrite{c.slotWriter.Segment, requests, table})
 	}
 	return nil
+}
+
+// assignUnit uses at least one slot of writer, which is not full.
+func (r *relocation) assignUnit(writer *slot.Writer, units *blockUnits) {
+	unit := units.takeUnit(writer.CountAdjacentSlots(maxUnitBlockCount))
+	if unit == nil {
+		writer.SkipSlot()
+	}
+	for _, read := range unit {
+		if writer.IsFull() {
+			units.singles = append(units.singles, read)
+			continue
+		}
+		address := writer.AddBlock(read.BlockIdentity, getBlockData(r.buffer, read.bufferIndex))
+		r.copiedReads, r.copies = append(r.copiedReads, read), append(r.copies, log.BlockReference{Location: address})
+	}
 }
 
 // openTarget leaves collection.slotWriter either nil, if no target remains, or not full.

@@ -23,14 +23,14 @@ const (
 	// burstVolumeCount is the number of copies on one node of the fleet.
 	burstVolumeCount = 250
 	// maxBurstCommitBlockCount bounds a commit that takes all due writes.
-	maxBurstCommitBlockCount = 2048
+	maxBurstCommitBlockCount = 4096
 )
 
 // appendDatabaseWrite approximates the database mix: a circular log in the first 1/64 of each volume,
 // and skewed pages in the rest.
 func (f *fixture) appendDatabaseWrite() {
 	v := f.volumes[f.random.IntN(len(f.volumes))]
-	logBlockCount := len(v.tags) / 64
+	logBlockCount := len(v.tags) / 256 * 4
 	if f.random.IntN(100) < 44 {
 		f.appendBlocks(v, int(v.end)/2%logBlockCount, 1+f.random.IntN(2))
 		return

@@ -20,7 +20,7 @@ const (
 type Writer struct {
 	Segment   *segment.Segment
 	freeSlots []uint32
-	// blocks has the data for the first freeSlots, which is not yet written.
+	// blocks has the data for the first freeSlots, which is not yet written. It is nil for a skipped slot.
 	blocks [][]byte
 	// references and entries are the contents of the next table block.
 	references   []segment.TableReference
@@ -49,6 +49,18 @@ func (w *Writer) AddBlock(identity log.BlockIdentity, data []byte) segment.Locat
 	w.addEntry(log.StoredBlock{BlockIdentity: identity, Location: address})
 	return address
 }
+
+// CountAdjacentSlots returns the length of the run of free slots at which AddBlock continues, up to maxCount.
+func (w *Writer) CountAdjacentSlots(maxCount int) int {
+	slots, count := w.freeSlots[len(w.blocks):], 1
+	for count < min(maxCount, len(slots)) && slots[count] == slots[0]+uint32(count) {
+		count++
+	}
+	return count
+}
+
+// SkipSlot takes the place of an AddBlock, and leaves the slot free.
+func (w *Writer) SkipSlot() { w.takeSlot(nil) }
 
 func (w *Writer) takeSlot(data []byte) uint32 {
 	w.blocks = append(w.blocks, data)
@@ -86,7 +98,7 @@ func (w *Writer) finishTableBlock() segment.TableReference {
 	return reference
 }
 
-// EncodeWrites follows at least one AddBlock. It returns the writes of those blocks and their entries,
+// EncodeWrites follows at least one AddBlock or SkipSlot. It returns the writes of those blocks and their entries,
 // and the value for Segment.Table once these and all earlier writes are done.
 func (w *Writer) EncodeWrites() ([]vfs.Request, segment.TableReference) {
 	table := w.finishTableBlock()
@@ -94,7 +106,9 @@ func (w *Writer) EncodeWrites() ([]vfs.Request, segment.TableReference) {
 	var requests []vfs.Request
 	startIndex := 0
 	for index := range blocks {
-		if index+1 == len(blocks) || w.freeSlots[index+1] != w.freeSlots[index]+1 {
+		if blocks[index] == nil {
+			startIndex = index + 1
+		} else if index+1 == len(blocks) || blocks[index+1] == nil || w.freeSlots[index+1] != w.freeSlots[index]+1 {
 			offset := int64(w.freeSlots[startIndex]) * codec.BlockSizeBytes
 			requests = append(requests, vfs.Request{Source: w.Segment.File, Data: blocks[startIndex : index+1], Offset: offset})
 			startIndex = index + 1
