@@ -64,7 +64,7 @@ func startMaintenance(s *Store) (stopMaintenance func()) {
 		}
 		return s.RunGarbageCollectionStep()
 	}
-	for _, runStep := range []func() (bool, error){s.RunIndexStep, s.RunGarbageCollectionStep, runExtraStep, runExtraStep} {
+	for _, runStep := range []func() (bool, error){s.RunIndexStep, s.RunGarbageCollectionStep, runExtraStep, runExtraStep, runExtraStep} {
 		workers.Go(func() {
 			for !isDone.Load() {
 				if hasMoreWork, _ := runStep(); !hasMoreWork { // The next CommitMutations reports any failure.

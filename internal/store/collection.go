@@ -9,15 +9,14 @@ import (
 	"github.com/epochvol/epochvol/internal/store/log"
 	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/store/slot"
-	"github.com/epochvol/epochvol/internal/vfs"
 )
 
 // A step of garbage collection has three stages. The first, under collectionMutex, reads live blocks and
 // assigns free slots to them. The second, under copyMutex, writes their copies. The third, under
 // maintenanceMutex, installs those. Several callers therefore overlap the stages of consecutive steps.
 
-// CollectionStageCount is the number of goroutines that garbage collection can use.
-const CollectionStageCount = 3
+// CollectionStageCount is the number of goroutines that garbage collection can use, with prefetchPlan.
+const CollectionStageCount = 4
 
 const (
 	// minStepBytes is how much one step copies, in several requests, unless its requests are larger.
@@ -30,26 +29,29 @@ const (
 type collectionState struct {
 	victim *segment.Segment
 	liveSnapshot
-	// candidates is the blocks of a victim with frames that are not yet examined.
-	candidates, candidateBuffer []log.StoredBlock
+	// blocks has all blocks of a victim with frames, and is nil once they are the candidates.
+	blocks *lazyValue[blockList]
+	// candidates is those that are not yet examined.
+	candidates []log.StoredBlock
 	// pageOffset is where the examination of a victim with pages continues.
 	pageOffset uint64
 	// openTargets has the segments with IsTarget that no relocation will close. slotWriter, unless it
 	// is nil, fills the last one.
-	openTargets   []*segment.Segment
-	slotWriter    *slot.Writer
-	summaryBuffer []byte
-	relocation    relocation
+	openTargets []*segment.Segment
+	slotWriter  *slot.Writer
+	relocation  relocation
 }
 
-func (c *collectionState) startVictim(victim *segment.Segment) {
-	c.victim, c.candidates, c.pageOffset = victim, nil, 0
+func (c *collectionState) startVictim(planned *plannedVictim) {
+	c.victim, c.liveSnapshot, c.blocks = planned.Segment, planned.liveSnapshot, &planned.blocks
+	c.candidates, c.pageOffset = nil, 0
 }
 
 // RunGarbageCollectionStep copies live blocks out of a segment with much garbage, and creates or
 // removes spare segment files. Call it about every 20 ms, and again at once while it returns true.
 // While IsCollectionBehind, CollectionStageCount goroutines should call it.
 func (s *Store) RunGarbageCollectionStep() (hasMoreWork bool, err error) {
+	s.prefetchPlan()
 	hasMoreWork, err = s.startCollectionStep()
 	// Any other holder of copyMutex writes the pending relocation, while this caller starts the next.
 	if err == nil && s.copyMutex.TryLock() {
@@ -117,7 +119,6 @@ func (s *Store) startCollectionStep() (hasMoreWork bool, err error) {
 
 func (s *Store) collectGarbage() (hasMoreWork bool, err error) {
 	c := &s.collection
-	previousVictim := c.victim
 	canProceed := s.takePlannedVictim()
 	if !canProceed {
 		err = s.runMaintenance(func() error {
@@ -137,8 +138,8 @@ func (s *Store) collectGarbage() (hasMoreWork bool, err error) {
 	case err != nil || !canProceed:
 		return hasMoreWork, err
 	case c.victim.HoldsPages:
-		return true, s.runAfterCopies(s.collectPages)
-	case c.victim != previousVictim:
+		return true, s.collectPages()
+	case c.blocks != nil:
 		return true, s.listCandidates()
 	case s.space.isIdle.Load() && s.getFreeDeficit() <= 0:
 		err = s.startRelocation(idleStepBytes, segment.BackgroundRequestBytes)
@@ -185,20 +186,22 @@ func (s *Store) prepareVictim(reservedCount int64) (canProceed bool) {
 	}
 	for c.victim == nil && s.queue.victims.countItems() > 0 {
 		if planned, _ := s.queue.victims.popItem(); !planned.IsEmpty() {
-			c.startVictim(planned.Segment)
+			c.startVictim(planned)
 		}
 	}
-	if c.victim == nil {
-		c.startVictim(s.selectVictim(s.options.SegmentBytes / 2))
+	if c.victim != nil {
+		c.liveSnapshot = s.captureLiveBlocks(c.victim)
+	} else {
+		victim := s.selectVictim(s.options.SegmentBytes / 2)
+		if victim == nil && s.getFreeDeficit() > 0 {
+			// Pages cost more to copy than blocks. But the limits count them once, so they must not keep twice their size.
+			victim = s.selectVictim(s.options.SegmentBytes / 8 * 7)
+		}
+		if victim == nil {
+			return false
+		}
+		c.startVictim(s.planVictim(victim))
 	}
-	if c.victim == nil && s.getFreeDeficit() > 0 {
-		// Pages cost more to copy than blocks. But the limits count them once, so they must not keep twice their size.
-		c.victim = s.selectVictim(s.options.SegmentBytes / 8 * 7)
-	}
-	if c.victim == nil {
-		return false
-	}
-	c.liveSnapshot = s.captureLiveBlocks(c.victim)
 	s.setCollectionBlocked(false)
 	return true
 }
@@ -250,10 +253,11 @@ func (s *Store) finishVictim() {
 func (s *Store) collectPages() error {
 	c := &s.collection
 	windowStart := c.pageOffset - c.pageOffset%BlockSizeBytes
-	windowEnd := min(windowStart+uint64(min(s.getMaintenanceRequestBytes(), minStepBytes)), c.victim.LengthBytes)
-	window := vfs.AllocateBuffer(int(min(windowEnd+index.MaxPageBytes, c.victim.LengthBytes) - windowStart))
+	windowEnd := min(windowStart+uint64(s.getMaintenanceRequestBytes()), c.victim.LengthBytes)
+	window := segment.ExtendBuffer(c.relocation.buffer[:0], int(min(windowEnd+index.MaxPageBytes, c.victim.LengthBytes)-windowStart))
+	c.relocation.buffer = window
 	readErr := c.victim.ReadValidRange(window, windowStart, segment.AcceptAnyData)
-	return s.runMaintenance(func() error {
+	relocatePages := func() error {
 		if c.victim.IsReleased.Load() {
 			return nil
 		}
@@ -284,5 +288,6 @@ func (s *Store) collectPages() error {
 			s.finishVictim()
 		}
 		return s.limitIndexMemory()
-	})
+	}
+	return s.runAfterCopies(func() error { return s.runMaintenance(relocatePages) })
 }

@@ -1,11 +1,9 @@
 package store
 
 import (
-	"slices"
-	"sync"
-
 	"github.com/epochvol/epochvol/internal/store/codec"
 	"github.com/epochvol/epochvol/internal/store/segment"
+	"github.com/epochvol/epochvol/internal/store/slot"
 )
 
 // The writer of the applied state holds maintenanceMutex during the index's disk requests. Collection
@@ -18,12 +16,14 @@ const (
 	plannedCapacityDivisor = 128
 	// With maxWrittenCount relocations in the queue, collection waits for their installation.
 	maxWrittenCount = 8
+	// A step reads the lists of maxPrefetchCount segments, which is more than it uses.
+	maxPrefetchedVictimCount, maxPrefetchCount = 1, 6
 )
 
 type collectionQueue struct {
 	// victims have IsCollected, and targets have IsTarget.
-	victims sharedQueue[plannedVictim]
-	targets sharedQueue[reuseTarget]
+	victims sharedQueue[*plannedVictim]
+	targets sharedQueue[*plannedTarget]
 	// written are installed in order, and leave the queue only afterwards.
 	written sharedQueue[*relocation]
 	// retries are the blocks that an installation could not replace.
@@ -33,6 +33,42 @@ type collectionQueue struct {
 type plannedVictim struct {
 	*segment.Segment
 	liveSnapshot
+	blocks lazyValue[blockList]
+}
+
+type plannedTarget struct {
+	*segment.Segment
+	writer lazyValue[*slot.Writer]
+}
+
+func (s *Store) planVictim(victim *segment.Segment) *plannedVictim {
+	planned := &plannedVictim{Segment: victim, liveSnapshot: s.captureLiveBlocks(victim)}
+	planned.blocks.load = func() blockList { return s.readBlockList(victim) }
+	return planned
+}
+
+func (s *Store) planTarget(target reuseTarget) *plannedTarget {
+	planned := &plannedTarget{Segment: target.Segment}
+	planned.writer.load = func() *slot.Writer { return s.createSlotWriter(target) }
+	return planned
+}
+
+// prefetchPlan reads the lists of blocks of the planned victims and targets, beside the stages.
+func (s *Store) prefetchPlan() {
+	if !s.IsCollectionBehind() {
+		return
+	}
+	count := 0
+	for _, victim := range s.queue.victims.listItems() {
+		if count < maxPrefetchedVictimCount && victim.blocks.prefetchValue() {
+			count++
+		}
+	}
+	for _, target := range s.queue.targets.listItems() {
+		if count < maxPrefetchCount && target.writer.prefetchValue() {
+			count++
+		}
+	}
 }
 
 // liveSnapshot selects the blocks to copy. It can be old, since a victim gains no live block and
@@ -80,7 +116,7 @@ func (s *Store) planCollection() {
 		if victim == nil {
 			break
 		}
-		s.queue.victims.pushItem(plannedVictim{victim, s.captureLiveBlocks(victim)})
+		s.queue.victims.pushItem(s.planVictim(victim))
 	}
 	// The current victim needs targets too, and tables and short runs leave some free slots unused.
 	missingBytes := int64(s.options.SegmentBytes)
@@ -92,7 +128,7 @@ func (s *Store) planCollection() {
 	}
 	for missingBytes > 0 {
 		target := s.reserveTarget()
-		if target.Segment == nil {
+		if target == nil {
 			return
 		}
 		s.queue.targets.pushItem(target)
@@ -111,43 +147,7 @@ func (s *Store) takePlannedVictim() (canProceed bool) {
 		if !exists {
 			return false
 		}
-		c.startVictim(planned.Segment)
-		c.liveSnapshot = planned.liveSnapshot
+		c.startVictim(planned)
 	}
 	return true
-}
-
-// sharedQueue is a first-in, first-out queue that is safe for concurrent use.
-type sharedQueue[T any] struct {
-	mutex sync.Mutex
-	items []T
-}
-
-func (q *sharedQueue[T]) pushItem(item T) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.items = append(q.items, item)
-}
-
-func (q *sharedQueue[T]) popItem() (item T, exists bool) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if len(q.items) == 0 {
-		return item, false
-	}
-	item = q.items[0]
-	q.items = slices.Delete(q.items, 0, 1)
-	return item, true
-}
-
-func (q *sharedQueue[T]) listItems() []T {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return slices.Clone(q.items)
-}
-
-func (q *sharedQueue[T]) countItems() int {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return len(q.items)
 }

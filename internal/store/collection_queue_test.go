@@ -17,7 +17,7 @@ func writeUninstalledCopies(t *testing.T, s *Store) {
 
 func hasPlannedVictimOfBlocks(s *Store) bool {
 	victims := s.queue.victims.listItems()
-	return len(victims) > 0 && !slices.ContainsFunc(victims, func(victim plannedVictim) bool { return victim.HoldsPages })
+	return len(victims) > 0 && !slices.ContainsFunc(victims, func(victim *plannedVictim) bool { return victim.HoldsPages })
 }
 
 func TestCollectionRunsDuringARequestOfTheIndexStep(t *testing.T) {
@@ -119,7 +119,7 @@ func TestOmittedBlockIsCopiedIfItStaysLive(t *testing.T) {
 	foldRecord(s, KindZero, 4, 200)
 	settleStore(t, s)
 	victim := s.pool.GetSegment(findBlockLocation(t, s, 2).GetSegmentNumber())
-	s.collection.victim, s.collection.liveSnapshot = victim, s.captureLiveBlocks(victim)
+	s.collection.startVictim(s.planVictim(victim))
 	requireNoError(t, s.listCandidates())
 	for s.collection.victim != nil {
 		requireNoError(t, s.startRelocation(minStepBytes, minStepBytes))

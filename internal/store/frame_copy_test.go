@@ -192,7 +192,7 @@ func TestLastCommitSurvivesWithOneCopyOfEachBlock(t *testing.T) {
 			options.Filesystem = recovered.CloneAfterCrash(0, 0)
 			reopened := openStore(t, options)
 			// Garbage collection reads the frame headers.
-			_, err := reopened.listFramedBlocks(nil, reopened.applied.logEnd.Segment, new([]byte))
+			_, err := reopened.listFramedBlocks(reopened.applied.logEnd.Segment)
 			requireNoError(t, err)
 		}
 	}

@@ -153,7 +153,7 @@ func TestBitmapDetectsAMisreadCopy(t *testing.T) {
 		foldRecord(s, KindZero, 4, 200)
 		settleStore(t, s)
 		victim := s.pool.GetSegment(findBlockLocation(t, s, 2).GetSegmentNumber())
-		s.collection.victim, s.collection.liveSnapshot = victim, s.captureLiveBlocks(victim)
+		s.collection.startVictim(s.planVictim(victim))
 		requireNoError(t, s.listCandidates())
 		for filesystem.fault = fault; s.collection.victim != nil; filesystem.fault = nil {
 			requireNoError(t, s.startRelocation(minStepBytes, minStepBytes))

@@ -32,9 +32,9 @@ type relocation struct {
 	finishedTargets []*segment.Segment
 }
 
-// listFramedBlocks reads the summary of source, or else those of its frames, and appends its blocks.
-func (s *Store) listFramedBlocks(blocks []log.StoredBlock, source *segment.Segment, scratch *[]byte) (_ []log.StoredBlock, err error) {
-	blocks, hasSummary := log.ReadSummary(blocks, source, scratch)
+// listFramedBlocks reads the summary of source, or else those of its frames, and returns its blocks.
+func (s *Store) listFramedBlocks(source *segment.Segment) (_ []log.StoredBlock, err error) {
+	blocks, hasSummary := log.ReadSummary(make([]log.StoredBlock, 0, source.LengthBytes/BlockSizeBytes), source, new([]byte))
 	reader := log.FrameReader{FrameAreaBytes: s.limits.frameAreaBytes}
 	for offset := uint64(0); !hasSummary && offset < source.LengthBytes && err == nil; {
 		var header log.Frame
@@ -46,18 +46,33 @@ func (s *Store) listFramedBlocks(blocks []log.StoredBlock, source *segment.Segme
 	return blocks, err
 }
 
-// listCandidates sets collection.candidates to the victim's blocks.
-func (s *Store) listCandidates() (err error) {
-	c := &s.collection
-	if c.victim.HasTable() {
+// blockList is the result of readBlockList.
+type blockList struct {
+	blocks []log.StoredBlock
+	err    error
+}
+
+// readBlockList needs no lock. It returns no block for a segment of pages.
+func (s *Store) readBlockList(victim *segment.Segment) (list blockList) {
+	switch {
+	case victim.HoldsPages:
+	case victim.HasTable():
 		var table *slot.Table
-		if table, err = slot.ReadTable(s.options.Filesystem, c.victim); err == nil {
-			c.candidates = table.Blocks
+		if table, list.err = slot.ReadTable(s.options.Filesystem, victim); list.err == nil {
+			list.blocks = table.Blocks
 		}
-	} else {
-		c.candidates, err = s.listFramedBlocks(c.candidateBuffer[:0], c.victim, &c.summaryBuffer)
-		c.candidateBuffer = c.candidates
+	default:
+		list.blocks, list.err = s.listFramedBlocks(victim)
 	}
+	return list
+}
+
+// listCandidates sets collection.candidates to the victim's blocks.
+func (s *Store) listCandidates() error {
+	c := &s.collection
+	list := c.blocks.getValue()
+	c.blocks, c.candidates = nil, list.blocks
+	err := list.err
 	switch {
 	case c.victim.IsReleased.Load():
 		return nil

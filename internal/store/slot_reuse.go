@@ -108,17 +108,17 @@ func (s *Store) openTarget() error {
 	for c.slotWriter == nil || c.slotWriter.IsFull() {
 		c.slotWriter = nil
 		target, err := s.takeTarget()
-		if err != nil || target.Segment == nil {
+		if err != nil || target == nil {
 			return err
 		}
 		c.openTargets = append(c.openTargets, target.Segment)
-		c.slotWriter = s.createSlotWriter(target)
+		c.slotWriter = target.writer.getValue()
 	}
 	return nil
 }
 
-// takeTarget returns the zero value if no target remains.
-func (s *Store) takeTarget() (target reuseTarget, err error) {
+// takeTarget returns nil if no target remains.
+func (s *Store) takeTarget() (target *plannedTarget, err error) {
 	target, isPlanned := s.queue.targets.popItem()
 	if !isPlanned && s.space.hasReuseTargets.Load() {
 		err = s.runMaintenance(func() error {
@@ -129,19 +129,19 @@ func (s *Store) takeTarget() (target reuseTarget, err error) {
 	return target, err
 }
 
-// reserveTarget needs maintenanceMutex. It returns the zero value if no target remains.
-func (s *Store) reserveTarget() reuseTarget {
+// reserveTarget needs maintenanceMutex. It returns nil if no target remains.
+func (s *Store) reserveTarget() *plannedTarget {
 	for len(s.applied.reuseTargets) > 0 {
 		target := s.applied.reuseTargets[0]
 		s.applied.reuseTargets = s.applied.reuseTargets[1:]
 		if s.canBecomeTarget(target.Segment) {
 			target.IsTarget = true
 			target.ReuseCheckpoint.Store(s.counters.checkpointCount.Load())
-			return target
+			return s.planTarget(target)
 		}
 	}
 	s.space.hasReuseTargets.Store(false)
-	return reuseTarget{}
+	return nil
 }
 
 // createSlotWriter returns nil if the target has too few free slots, or no readable list of its blocks.
@@ -164,7 +164,7 @@ func (s *Store) createSlotWriter(target reuseTarget) *slot.Writer {
 // restart before the next checkpoint needs the same frame headers or table.
 func (s *Store) listDataSlots(source *segment.Segment) (blocks []log.StoredBlock, dataSlots []uint32, err error) {
 	if !source.HasTable() {
-		blocks, err = s.listFramedBlocks(nil, source, &s.collection.summaryBuffer)
+		blocks, err = s.listFramedBlocks(source)
 		for _, block := range blocks {
 			dataSlots = append(dataSlots, slot.GetSlot(block.Location))
 		}
@@ -211,6 +211,7 @@ func (s *Store) closeAllTargets() {
 	s.closeTargets(s.takeFinishedTargets())
 	for s.queue.targets.countItems() > 0 {
 		planned, _ := s.queue.targets.popItem()
+		planned.writer.cancelLoad() // It reads Table, which can change from now on.
 		s.closeTargets([]*segment.Segment{planned.Segment})
 	}
 }
