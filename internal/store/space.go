@@ -31,7 +31,7 @@ const (
 
 // spaceLimits are the thresholds that follow from the options. As the free space decreases, first
 // garbage collection runs regardless of its cost, then with larger requests, and then callers get
-// only what it frees. Checkpoints release what it has emptied. If they are late, callers are
+// only what it frees and a loan (space_loan.go). Checkpoints release what it has emptied. If they are late, callers are
 // throttled too, and last the log stops at the segments reserved for maintenance.
 type spaceLimits struct {
 	capacityBytes uint64
@@ -50,7 +50,8 @@ type spaceLimits struct {
 	burstBytes int64
 	// restartBytes is kept free too, for the writes during which a restart rebuilds the bitmaps.
 	restartBytes int64
-	// maxDeficitBytes is the result of getFreeDeficit above which callers are throttled.
+	// maxDeficitBytes is the result of getFreeDeficit at which collection has its largest requests.
+	// Callers are paced above it, and throttled once they have also used spaceGauges.loanBytes.
 	maxDeficitBytes int64
 	// minGainBytes is how much garbage makes a segment worth collecting, given the frame headers.
 	minGainBytes uint64
@@ -104,6 +105,8 @@ type spaceGauges struct {
 	freeDeficit, garbageDeficit atomic.Int64
 	// inheritedDeficit is the part of freeDeficit that does not throttle callers after a restart.
 	inheritedDeficit atomic.Int64
+	// loanBytes is the result of computeLoanBytes.
+	loanBytes atomic.Int64
 	// unreservedBytes is the space that the unapplied mutations can take without a checkpoint.
 	unreservedBytes atomic.Int64
 	// isExhausted means that garbage collection is needed and can free nothing.
@@ -146,8 +149,8 @@ func (s *Store) GetSpaceState() SpaceState {
 func (s *Store) HasFreeSpace() bool { return s.getCapacityState() == SpaceAvailable }
 
 func (s *Store) isDeficitAtLimit() bool {
-	limitBytes := s.getLimits().maxDeficitBytes + s.space.inheritedDeficit.Load()
-	return s.getFreeDeficit() > limitBytes && !s.space.isExhausted.Load()
+	remainingBytes, isBorrowing := s.GetRemainingLoan()
+	return isBorrowing && remainingBytes < 0
 }
 
 func (s *Store) getCapacityState() SpaceState {
@@ -278,6 +281,7 @@ func (s *Store) publishDeficits() {
 	targetCount := s.getLowFreeCount() + s.getLimits().releaseBatchCount + 2
 	deficitBytes := (targetCount-s.getLimits().segmentCount)*segmentBytes + s.getLimits().burstBytes + sealedBytes + openBytes - reclaimedBytes
 	s.space.setFreeDeficit(s.addRestartReserve(deficitBytes))
+	s.space.loanBytes.Store(s.computeLoanBytes())
 	s.space.isRebuilding.Store(s.isRebuildingBitmaps())
 
 	toleratedBytes := applied.liveBytes/100*s.options.garbagePercent + s.options.CheckpointIntervalBytes
@@ -327,11 +331,12 @@ func (s *Store) isCheckpointDue(isCollectionBlocked bool) bool {
 		return false
 	case emptyBytes >= intervalBytes:
 		return true
+	case freeCount <= s.getLowFreeCount()+s.getLimits().releaseBatchCount/4 && applied.emptyCount > s.getLimits().releaseBatchCount/2:
+		return true // Callers have borrowed from the batch, and use the free segments during the checkpoint.
 	case !isFreeCountLow:
 		return s.space.isIdle.Load()
 	}
-	isBatchComplete := applied.emptyCount >= s.getLimits().releaseBatchCount
-	return isBatchComplete || isCollectionBlocked || freeCount <= s.countReservedSegments()
+	return isCollectionBlocked || freeCount <= s.countReservedSegments()
 }
 
 // getBreakEvenBytes returns the released bytes above which a checkpoint gains space. Its pages can
