@@ -30,9 +30,7 @@ type appliedState struct {
 	// victim is the segment whose first collectedBytes garbage collection has finished, or nil.
 	victim         *segment.Segment
 	collectedBytes uint64
-	// isCollectionBlocked means that the last step of garbage collection could do nothing.
-	isCollectionBlocked bool
-	isRecovering        bool
+	isRecovering   bool
 
 	superblock    superblock
 	manifestPages []index.PageReference

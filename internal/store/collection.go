@@ -159,7 +159,8 @@ func (s *Store) prepareExclusiveStep() (canProceed, hasMoreWork bool, err error)
 		}
 		canProceed = s.prepareVictim(reservedCount)
 		if s.collection.victim == nil {
-			s.closeAllTargets()
+			s.closeAllTargets() // They can be the only segments with enough garbage.
+			canProceed = s.prepareVictim(reservedCount)
 		}
 		hasMoreWork = canProceed
 		if s.isCheckpointDue(!canProceed) {
@@ -208,7 +209,7 @@ func (s *Store) prepareVictim(reservedCount int64) (canProceed bool) {
 
 // setCollectionBlocked needs maintenanceMutex.
 func (s *Store) setCollectionBlocked(isBlocked bool) {
-	s.applied.isCollectionBlocked = isBlocked
+	s.space.isCollectionBlocked.Store(isBlocked)
 	s.space.isExhausted.Store(isBlocked && !s.hasDeferredIndexWork())
 }
 

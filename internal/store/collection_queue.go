@@ -118,6 +118,12 @@ func (s *Store) planCollection() {
 		}
 		s.queue.victims.pushItem(s.planVictim(victim))
 	}
+	if s.queue.victims.countItems() > 0 {
+		s.planTargets()
+	}
+}
+
+func (s *Store) planTargets() {
 	// The current victim needs targets too, and tables and short runs leave some free slots unused.
 	missingBytes := int64(s.options.SegmentBytes)
 	for _, victim := range s.queue.victims.listItems() {
@@ -137,9 +143,10 @@ func (s *Store) planCollection() {
 }
 
 // takePlannedVictim is prepareVictim without maintenanceMutex, for collection that is behind.
+// Only prepareVictim can end a blocked state.
 func (s *Store) takePlannedVictim() (canProceed bool) {
 	c := &s.collection
-	if !s.IsCollectionBehind() || s.pool.GetFreeCount() <= s.space.reservedCount.Load() {
+	if !s.IsCollectionBehind() || s.space.isCollectionBlocked.Load() || s.pool.GetFreeCount() <= s.space.reservedCount.Load() {
 		return false
 	}
 	for c.victim == nil || c.victim.IsReleased.Load() {

@@ -20,8 +20,8 @@ func hasPlannedVictimOfBlocks(s *Store) bool {
 	return len(victims) > 0 && !slices.ContainsFunc(victims, func(victim *plannedVictim) bool { return victim.HoldsPages })
 }
 
-func TestCollectionRunsDuringARequestOfTheIndexStep(t *testing.T) {
-	t.Parallel()
+// startLoadWithPlan returns a store whose collection is behind, and has planned victims.
+func startLoadWithPlan(t *testing.T) *overwriteLoad {
 	l := startOverwriteLoad(t, 1)
 	s := l.store
 	for !s.IsCollectionBehind() || !hasPlannedVictimOfBlocks(s) {
@@ -35,6 +35,13 @@ func TestCollectionRunsDuringARequestOfTheIndexStep(t *testing.T) {
 			settleStore(t, s) // Only the index can relocate pages.
 		}
 	}
+	return l
+}
+
+func TestCollectionRunsDuringARequestOfTheIndexStep(t *testing.T) {
+	t.Parallel()
+	l := startLoadWithPlan(t)
+	s := l.store
 	relocatedBytes, result := s.GetUsage().RelocatedBytes, make(chan error, 1)
 
 	s.maintenanceMutex.Lock() // RunIndexStep holds it during its requests.
@@ -131,4 +138,19 @@ func TestOmittedBlockIsCopiedIfItStaysLive(t *testing.T) {
 	}
 	countMergedBlocks(t, s)
 	requireBlocks(t, s, 2, record.Data)
+}
+
+// A store that stays exhausted throttles nobody, and reports SpaceFull once it is short of segments.
+func TestPlannedVictimEndsExhaustion(t *testing.T) {
+	t.Parallel()
+	s := startLoadWithPlan(t).store
+	requireNoError(t, s.runMaintenance(func() error {
+		s.setCollectionBlocked(true)
+		s.space.isExhausted.Store(true)
+		return nil
+	}))
+	_, err := s.RunGarbageCollectionStep()
+	if requireNoError(t, err); s.space.isExhausted.Load() {
+		t.Fatal("the store is exhausted although collection has a victim")
+	}
 }

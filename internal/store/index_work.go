@@ -15,7 +15,7 @@ func (s *Store) canMergeBuffers() bool {
 }
 
 func (s *Store) isCollectionStalled() bool {
-	return s.applied.isCollectionBlocked && s.getFreeDeficit() > 0
+	return s.space.isCollectionBlocked.Load() && s.getFreeDeficit() > 0
 }
 
 // getPendingBytes bounds the live bytes that the buffered updates have overwritten.

@@ -109,6 +109,8 @@ type spaceGauges struct {
 	loanBytes atomic.Int64
 	// unreservedBytes is the space that the unapplied mutations can take without a checkpoint.
 	unreservedBytes atomic.Int64
+	// isCollectionBlocked means that the last step of garbage collection could do nothing.
+	isCollectionBlocked atomic.Bool
 	// isExhausted means that garbage collection is needed and can free nothing.
 	isExhausted                                   atomic.Bool
 	isIdle, hasSmallCommits, isLogSegmentHalfFull atomic.Bool
