@@ -36,6 +36,26 @@ An overloaded node's demand is unknown, since its clients wait. So it sheds a st
 - A node remembers the share that it was to keep, and that limit rises by 3% a minute. An absolute limit was rejected, because one from a burst permits everything at the steady load.
 - The search for hot nodes skips a mirror with a long delay. The old rule took five groups from the only fast machine of an overloaded region, since only that one carried its load.
 
+## The way back
+A node that has shed everything leaves 15 peers with 3% more each, so none becomes hot, and the first version never used that node again. It now takes back up to 5% a minute while its mean delay is at most the region's median.
+
+- **Wrong guess:** that 1.1 times the median is fast enough. At the steady load, a machine with 0.6 of the speed then took 14 groups, of which it could carry 12 in a burst.
+- **Wrong guess:** that the remembered share paces the return. It rose while the delay refused the groups, and one low measurement then admitted four at once.
+
+## A follower that lags
+Handovers leave a node with its mirrors and standbys. A late mirror costs a write at most one round trip between regions, but a late standby sets the pace of its 83 groups.
+
+| Option | Verdict |
+|---|---|
+| A verdict once the node has shed everything | Not built: it retires the node's mirrors, and a region that is 70% full has no room for their copies |
+| Move the standbys | Not built: a copy takes longer than most episodes of steal, and loads the node further |
+| A flag in the node's record after 8 s at 3 times the median delay, which only makes the witness confirm too | Built, and dropped |
+| **Each owner hedges the groups that a late standby delays** | Chosen. It is part of the [rule for late followers](../docs/architecture.md#late-followers), and sends twice only what waits |
+
+With the flag, a simulated synchronous commit behind a standby with steal took 61 to 110 ms instead of 210 to 245. On real processes, with one of three standbys' nodes at a third of a core, it raised the WAN's bytes for a block from 4,265 to 5,645, although no write had waited. In one seed of the random faults it also never ended on an idle cluster, for a reason that was not found.
+
+The hedge begins at 260 ms, so a shorter delay of synchronous commits remains.
+
 ## Results in the model
 Six nodes own 20 volumes each, and can carry 3.7 times the steady load. The burst is 3 times that load, for 60 s. A node serves its mirrors first, and its delay follows its utilization. The model is `load_shedding_test.go`; it does not charge for the pauses.
 
@@ -44,7 +64,7 @@ Six nodes own 20 volumes each, and can carry 3.7 times the steady load. The burs
 | One volume has 0.6 of a node's load, after 80 s of steady load | 96.2% | 100% | 1.19 | 1.00 | 12, all before the burst |
 | One machine has 0.6 of the speed | 94.3% | 99.4% | 1.52 | 1.09 | 13, from 4 to 12 s into the burst |
 
-Two further bursts moved no group a second time. Equally overloaded machines moved nothing.
+Two further bursts moved no group off either node. Equally overloaded machines moved nothing.
 
 ## Costs and limits
 - On 48 machines, a handover took 2 to 5 s in the burst, and at most about 12 mean groups may pause at once. So a burst that overloads many nodes is over before they have shed. The steady load must show the difference.

@@ -98,16 +98,15 @@ func (m *machineModel) expectEvenBurst() {
 }
 
 // expectNoOscillation alternates the steady load with bursts.
-func (m *machineModel) expectNoOscillation() {
+func (m *machineModel) expectNoOscillation(maxCount int) {
 	m.t.Helper()
+	formerCount := len(m.pauses)
 	for range 2 {
 		m.runLoad(1, 90*time.Second)
 		m.runLoad(burstFactor, 30*time.Second)
 	}
-	for name, v := range m.volumes {
-		if v.epoch > 2 {
-			m.t.Errorf("%s has epoch %d, expected at most one handover", name, v.epoch)
-		}
+	if count := len(m.pauses) - formerCount; count > maxCount {
+		m.t.Errorf("%d further handovers, expected at most %d", count, maxCount)
 	}
 }
 
@@ -120,7 +119,7 @@ func TestHotVolumesOwnerMakesRoomBeforeTheBurst(t *testing.T) {
 	if m.expectEvenBurst(); len(m.pauses) != movedCount {
 		t.Errorf("%d handovers ran during the burst, expected all before it", len(m.pauses)-movedCount)
 	}
-	m.expectNoOscillation()
+	m.expectNoOscillation(0)
 }
 
 func TestSlowMachineShedsWithinSecondsOfABurst(t *testing.T) {
@@ -132,7 +131,27 @@ func TestSlowMachineShedsWithinSecondsOfABurst(t *testing.T) {
 	if m.expectEvenBurst(); len(m.listOwnedVolumes(slow)) < 5 {
 		t.Errorf("the slow machine owns %d volumes, expected at least 5 of the 12 that it can carry", len(m.listOwnedVolumes(slow)))
 	}
-	m.expectNoOscillation()
+	m.expectNoOscillation(12 - len(m.listOwnedVolumes(slow))) // It may get back what it can carry.
+}
+
+func TestMachineGetsWorkBackOnlyOnceItIsFastAgain(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the model runs for 15 virtual minutes")
+	}
+	t.Parallel()
+	m := newMachineModel(t, 3.7)
+	slow := m.listNodes("east")[0]
+	m.speeds[slow.name] = 2.2
+	m.runLoad(burstFactor, 30*time.Second)
+	m.runLoad(1, 5*time.Minute)
+	if count := len(m.listOwnedVolumes(slow)); count > 12 {
+		t.Errorf("the slow machine owns %d volumes, expected at most the 12 that it can carry in a burst", count)
+	}
+	m.speeds[slow.name] = 3.7
+	m.runLoad(1, 10*time.Minute)
+	if count := len(m.listOwnedVolumes(slow)); count < 16 {
+		t.Errorf("the machine owns %d volumes, expected at least 16 of its 20", count)
+	}
 }
 
 func TestEquallyOverloadedMachinesMoveNothing(t *testing.T) {

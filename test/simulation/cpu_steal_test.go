@@ -1,8 +1,11 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // addSteal gives n the measurements of a machine with heavy CPU steal, until the faults end.
@@ -31,6 +34,26 @@ func TestNodeWithStealKeepsItsGroupsInAnOverloadedRegion(t *testing.T) {
 			}
 		}
 		c.requireSameOwnerFor(time.Minute)
+	})
+}
+
+// The standby's region is busy, so the standby gets no verdict.
+func TestStandbyWithStealDelaysNoSynchronousCommit(t *testing.T) {
+	runScenarioInMode(t, "sync", 3, 5*time.Second, func(c *scenario) {
+		c.preemptionPercent = 0
+		for _, n := range c.listNodesOfRegion(north) {
+			if n != c.standby {
+				c.limitCPU(n.instance.process, 18*time.Millisecond, 20*time.Millisecond, untilEnd)
+			}
+		}
+		usual := c.measureCommits(5 * time.Second)
+		c.addSteal(c.standby)
+		c.measureCommits(maxSlowNodeTime)
+		var err error
+		if actual := c.measureCommits(5 * time.Second); actual > usual*3/2 {
+			err = fmt.Errorf("a commit took %s, expected about %s", actual, usual)
+		}
+		knownissue.ExpectFailure(t, "A follower with heavy CPU steal delays its owners' volumes", err, "a commit took")
 	})
 }
 

@@ -8,6 +8,7 @@ package placement
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -57,6 +58,7 @@ type node struct {
 	shedding
 	// delayEvidence is the sum that minDelayEvidence describes.
 	delayEvidence float64
+	meanDelay     time.Duration
 }
 
 type group struct {

@@ -15,14 +15,17 @@ const (
 	hotFactor      = 1.1
 	minHotDuration = time.Minute
 	// A hot node hands groups over until it is within relievedFactor times its share, to mirrors
-	// that stay less loaded than it and do not become hot. So no handover causes another.
+	// that do not become hot. So no handover causes another.
 	relievedFactor    = 1.03
 	hotSearchInterval = 5 * time.Second
+	// A node takes back at most refillShare of its share in each refillInterval, so that its mean delay shows the effect.
+	refillShare    = 0.05
+	refillInterval = time.Minute
 )
 
 // hotNodeState is the progress of the periodic searches for groups to hand over.
 type hotNodeState struct {
-	nextTime, nextDelayTime time.Duration
+	nextTime, nextDelayTime, nextRefillTime time.Duration
 	// startTimes holds since when each node has exceeded the thresholds.
 	startTimes map[string]time.Duration
 	// selected holds the IDs of the groups that SelectHotGroups has yet to return, and reliefs their reasons.
@@ -76,6 +79,10 @@ func (b *Batch) searchHotNodes(now time.Duration) {
 	state := &b.fleet.hotNodes
 	previousTimes := state.startTimes
 	state.startTimes = map[string]time.Duration{}
+	isRefillDue := now >= state.nextRefillTime
+	if isRefillDue {
+		state.nextRefillTime = now + refillInterval
+	}
 	for _, region := range b.fleet.regionNames {
 		// A group counts where it is going, so a restart of its node makes no other node hot.
 		s := b.newWorkSearch(region, now, true)
@@ -89,6 +96,9 @@ func (b *Batch) searchHotNodes(now time.Duration) {
 				s.relieveHotNode(n)
 			}
 		}
+		if isRefillDue {
+			s.refillRecoveredNodes()
+		}
 	}
 }
 
@@ -101,12 +111,38 @@ func (s *workSearch) relieveHotNode(n *candidate) {
 	groupCount, _ := s.selectHandovers(n, handoverPlan{
 		targetWork: relievedFactor * s.shares[n], minWork: s.shares[n] / hotFactor,
 		getLimit: func(mirror *candidate) float64 {
-			// An overloaded node carries less than it is offered, so its work alone suggests room.
-			if health.IsDelayLonger(mirror.Delay, min(n.Delay, s.usualDelay)) {
-				return 0
-			}
-			return s.shares[mirror] * min(hotFactor, mirror.getMaxLoadShare(s.now))
+			return s.getBalanceLimit(n, mirror, hotFactor)
 		},
 	})
 	s.recordRelief(n, "excess_load", formerWork, groupCount)
+}
+
+// getBalanceLimit returns the most work that mirror may have after it has taken groups of n only
+// for the balance. An overloaded node carries less than it is offered, so its work alone suggests room.
+func (s *workSearch) getBalanceLimit(n, mirror *candidate, maxLoadShare float64) float64 {
+	isStillSlower := mirror.hasShed && mirror.meanDelay > s.usualMeanDelay
+	if isStillSlower || health.IsDelayLonger(mirror.Delay, min(n.Delay, s.usualDelay)) {
+		return 0
+	}
+	return s.shares[mirror] * min(maxLoadShare, mirror.getMaxLoadShare(s.now))
+}
+
+// refillRecoveredNodes gives one step of work back to the nodes that have shed much of theirs. That
+// load has spread over too many peers to make any of them hot.
+func (s *workSearch) refillRecoveredNodes() {
+	maxLoadShares := map[*candidate]float64{}
+	for _, n := range s.nodes {
+		if n.hasShed && s.work[n] < min(s.shares[n]/hotFactor, s.shares[n]-minExcessWork/2) {
+			maxLoadShares[n] = s.work[n]/s.shares[n] + refillShare
+		}
+	}
+	if len(maxLoadShares) == 0 {
+		return
+	}
+	for _, n := range s.nodes {
+		s.selectHandovers(n, handoverPlan{
+			targetWork: s.shares[n], minWork: s.shares[n] / relievedFactor,
+			getLimit: func(mirror *candidate) float64 { return s.getBalanceLimit(n, mirror, maxLoadShares[mirror]) },
+		})
+	}
 }

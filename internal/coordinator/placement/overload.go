@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -13,6 +14,8 @@ const (
 	delaySearchInterval = time.Second
 	// A node sheds once its excess delays in consecutive searches add up to minDelayEvidence usual delays.
 	minDelayEvidence = 2
+	// A mean delay covers about meanDelaySearchCount searches. A stall counts as maxAveragedDelayFactor usual delays.
+	meanDelaySearchCount, maxAveragedDelayFactor = 30, 3
 	// stepInterval covers a handover, and the samples that show its effect.
 	stepInterval = 4 * time.Second
 	// A step is stepShare of the node's work for each usual delay by which its own is longer, up to maxStepShare.
@@ -57,9 +60,11 @@ func (f *Fleet) IsShedding(name string, now time.Duration) bool {
 func (b *Batch) searchDelayedNodes(now time.Duration) {
 	for _, region := range b.fleet.regionNames {
 		var s *workSearch
-		usualDelay := b.getUsualDelay(region)
+		usualDelay := b.getLowerMedian(region, (*candidate).getDelay)
 		for _, listed := range b.fleet.regionNodes[region] {
 			n := b.candidates[listed.record.Name]
+			n.meanDelay = cmp.Or(n.meanDelay, n.Delay)
+			n.meanDelay += (min(n.Delay, maxAveragedDelayFactor*usualDelay) - n.meanDelay) / meanDelaySearchCount
 			isDelayed := n.IsAvailable && !n.AwaitsVerdict && health.IsDelayLonger(n.Delay, usualDelay)
 			if !isDelayed {
 				n.delayEvidence = 0

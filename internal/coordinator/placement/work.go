@@ -32,8 +32,8 @@ type workSearch struct {
 	// nodes holds the region's available nodes, which are the keys of the maps.
 	nodes        []*candidate
 	work, shares map[*candidate]float64
-	// usualDelay is the lower median of the nodes' delays.
-	usualDelay time.Duration
+	// Both are the lower median of the nodes.
+	usualDelay, usualMeanDelay time.Duration
 }
 
 // newWorkSearch counts a group that is being handed over for load at its mirror. If countsReturns
@@ -50,7 +50,8 @@ func (b *Batch) newWorkSearch(region string, now time.Duration, countsReturns bo
 	for _, n := range s.nodes {
 		s.shares[n] = totalWork * n.getCapacity() / capacityBytes
 	}
-	s.usualDelay = b.getUsualDelay(region)
+	s.usualDelay = b.getLowerMedian(region, (*candidate).getDelay)
+	s.usualMeanDelay = b.getLowerMedian(region, func(n *candidate) time.Duration { return n.meanDelay })
 	return s
 }
 
@@ -80,11 +81,14 @@ func (b *Batch) findNextOwner(g *group, countsReturns bool) string {
 	return record.Owner.Node
 }
 
-func (b *Batch) getUsualDelay(region string) time.Duration {
+func (n *candidate) getDelay() time.Duration { return n.Delay }
+
+// getLowerMedian omits the nodes of region that are unavailable, or for which getDelay returns 0.
+func (b *Batch) getLowerMedian(region string, getDelay func(*candidate) time.Duration) time.Duration {
 	var delays []time.Duration
 	for _, listed := range b.fleet.regionNodes[region] {
-		if n := b.candidates[listed.record.Name]; n.IsAvailable && n.Delay > 0 {
-			delays = append(delays, n.Delay)
+		if n := b.candidates[listed.record.Name]; n.IsAvailable && getDelay(n) > 0 {
+			delays = append(delays, getDelay(n))
 		}
 	}
 	if len(delays) == 0 {
@@ -105,6 +109,9 @@ type handoverPlan struct {
 // selectHandovers gives the least loaded mirror its busiest group, so that few groups pause, and
 // repeats that. isLimited means that n is above its target because a mirror has no room.
 func (s *workSearch) selectHandovers(n *candidate, plan handoverPlan) (groupCount int, isLimited bool) {
+	if s.work[n] <= plan.targetWork {
+		return 0, false
+	}
 	groups := s.listMovableGroups(n)
 	mirrors := slices.SortedFunc(maps.Keys(groups), func(a, b *candidate) int { return cmp.Compare(a.record.Name, b.record.Name) })
 	for s.work[n] > plan.targetWork && len(mirrors) > 0 {
