@@ -189,36 +189,3 @@ func TestOutageFollowersReturnToSeparateFailureDomains(t *testing.T) {
 			c.awaitOperation(c.task, c.submitWrite(c.connection, 3)), `got no reply`)
 	})
 }
-
-// The standby's region has a node without room for the mirror's copy, and a drained one that is empty.
-func TestFreeNodeGetsMirrorCopyDuringRegionOutage(t *testing.T) {
-	runScenario(t, 3, defaultRegionTimeout, func(c *scenario) {
-		c.backfillRate, c.capacityBytes = 256<<20, smallCapacityBytes
-		for _, n := range c.nodes {
-			c.restartNode(n)
-		}
-		c.waitUntilRepaired()
-		volumes := c.useLargeGroup(30)
-		c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
-		standby := c.findFollower(wire.Role_ROLE_STANDBY)
-		others := slices.DeleteFunc(c.listNodesOfRegion(north), func(n *node) bool { return n == standby })
-		full, free := others[0], others[1]
-		c.fillNodeUntil(full, 62)
-		c.drainNode(free)
-		c.waitUntilRepaired()
-		cancelDrain := func() {
-			requireCommand(c, (*coordinator.Coordinator).DrainNode, &epochvolv1.DrainNodeRequest{Name: free.name, IsCancelled: true})
-		}
-		c.failOverFromOwnerRegion()
-		c.task.SleepFor(15 * time.Second)
-		cancelDrain()
-		err := c.pollCheck(2*c.timeouts.NodeTimeout, func() error {
-			if volume := c.getListedVolume(); !volume.GetIsMirrorComplete() {
-				return fmt.Errorf("the mirror %s has no full copy, and %s is %d%% full", volume.GetMirrorNode(), free.name, free.getFillPercent())
-			}
-			return nil
-		})
-		knownissue.ExpectFailure(t, "A free node gets no mirror copies during a region's outage", err,
-			`mirror north-\d has no full copy, and north-\d is \d% full`)
-	})
-}

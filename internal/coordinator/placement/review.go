@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -36,7 +37,8 @@ func (s *departureSearch) reviewGroups() {
 	}
 }
 
-// reviewGroup corrects a shared failure domain at any time, and the balance only if nothing is degraded.
+// reviewGroup corrects a shared failure domain and a mirror without room at any time, and the balance
+// only if nothing is degraded.
 func (s *departureSearch) reviewGroup(g *group, isFleetDegraded bool) {
 	status := s.observer.ObserveGroup(g.record.Id).Status
 	isWitnessSettled := !status.IsWitnessNeeded || status.IsWitnessCurrent && status.IsStandbyComplete
@@ -48,7 +50,8 @@ func (s *departureSearch) reviewGroup(g *group, isFleetDegraded bool) {
 		// An unavailable owner needs its present mirror for a handover.
 		isOwnerAvailable := s.candidates[g.record.Owner.Node].IsAvailable
 		isMovable := canBalance && g.record.PreferredOwner != name && isOwnerAvailable
-		if s.MustLeaveDomain(g.record, name) || isMovable && s.moveToPartner(g, mirror, wire.Role_ROLE_MIRROR) {
+		if s.MustLeaveDomain(g.record, name) || isMovable && s.moveToPartner(g, mirror, wire.Role_ROLE_MIRROR) ||
+			!canBalance && isOwnerAvailable && s.moveForCopy(g, mirror) {
 			s.selected[g.record.Id] = name
 			s.mirrorCounts[mirror]++
 			return
@@ -59,6 +62,25 @@ func (s *departureSearch) reviewGroup(g *group, isFleetDegraded bool) {
 	if witness != nil && isMovable && s.moveToPartner(g, witness, wire.Role_ROLE_WITNESS) {
 		s.selected[g.record.Id] = witness.record.Name
 	}
+}
+
+// moveForCopy reports whether the group has no second copy in its region, and only another node than
+// mirror has room for one. It counts that move.
+func (s *departureSearch) moveForCopy(g *group, mirror *candidate) bool {
+	request := Request{Record: g.record, Owner: g.record.Owner.Node, Region: mirror.record.Region, Role: wire.Role_ROLE_MIRROR}
+	hasCopy := slices.ContainsFunc(g.record.Followers, func(follower *wire.Follower) bool {
+		return follower.HoldsCopy && follower.Member.Region == request.Region
+	})
+	if hasCopy || g.load.MeasuredCount == 0 {
+		return false
+	}
+	destination := mirror
+	s.addLoad(mirror, request, g.load.negateLoad())
+	if !s.isWithinFillLimit(mirror, request) {
+		destination = s.candidates[cmp.Or(s.findSpareNode(request), mirror.record.Name)]
+	}
+	s.addLoad(destination, request, g.load)
+	return destination != mirror
 }
 
 // moveToPartner reports whether a partner of the owner should take role from n, and counts that move.
