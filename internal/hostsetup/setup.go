@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"os/user"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -43,7 +44,7 @@ func SetUpHost(ctx context.Context, cluster *config.Cluster, host string, isBoot
 		return nil, err
 	}
 	err = errors.Join(checkConfigReadable(ctx, owner), checkCertificates(cluster, units),
-		checkDisks(units, inspectFilesystem), checkMountPoints(units))
+		checkDisks(units, inspectFilesystem), checkMountPoints(units), checkParentsSearchable(ctx, owner, units))
 	if err != nil {
 		return nil, err
 	}
@@ -55,20 +56,60 @@ func SetUpHost(ctx context.Context, cluster *config.Cluster, host string, isBoot
 	return units, startUnits(ctx, units, isBootstrap)
 }
 
-// checkConfigReadable tests ConfigPath as owner, so that parent directories and ACLs count too.
-func checkConfigReadable(ctx context.Context, owner fileOwner) error {
-	command := exec.CommandContext(ctx, "test", "-r", ConfigPath)
+// testAccess runs test(1) as owner, so that parent directories and ACLs count too.
+func testAccess(ctx context.Context, owner fileOwner, operator, path string) (isPermitted bool, _ error) {
+	command := exec.CommandContext(ctx, "test", operator, path)
 	command.SysProcAttr = &syscall.SysProcAttr{
 		Credential: &syscall.Credential{Uid: uint32(owner.userID), Gid: uint32(owner.groupID)},
 	}
 	err := command.Run()
-	if _, isUnreadable := errors.AsType[*exec.ExitError](err); isUnreadable {
-		return fmt.Errorf("the user %s cannot read %s: run `chmod a+rX %s %[2]s`",
-			serviceUserName, ConfigPath, filepath.Dir(ConfigPath))
-	} else if err != nil {
-		return fmt.Errorf("test %s as the user %s, which needs root: %w", ConfigPath, serviceUserName, err)
+	if _, hasExited := errors.AsType[*exec.ExitError](err); err != nil && !hasExited {
+		return false, fmt.Errorf("test %s as the user %s, which needs root: %w", path, serviceUserName, err)
+	}
+	return err == nil, nil
+}
+
+func checkConfigReadable(ctx context.Context, owner fileOwner) error {
+	if isReadable, err := testAccess(ctx, owner, "-r", ConfigPath); isReadable || err != nil {
+		return err
+	}
+	return fmt.Errorf("the user %s cannot read %s: run `chmod a+rX %s %[2]s`",
+		serviceUserName, ConfigPath, filepath.Dir(ConfigPath))
+}
+
+// checkParentsSearchable tests the deepest existing parent of each data directory. installUnit creates the others.
+func checkParentsSearchable(ctx context.Context, owner fileOwner, units []Unit) error {
+	var parents []string
+	for _, unit := range units {
+		parents = append(parents, findExistingDirectory(filepath.Dir(unit.DataDirectory)))
+	}
+	slices.Sort(parents)
+	for _, parent := range slices.Compact(parents) {
+		if isSearchable, err := testAccess(ctx, owner, "-x", parent); err != nil {
+			return err
+		} else if !isSearchable {
+			return fmt.Errorf("the user %s cannot enter %s: run `chmod a+x` on it and on its parents", serviceUserName, parent)
+		}
 	}
 	return nil
+}
+
+// findExistingDirectory returns path, which is absolute, or its deepest parent that exists.
+func findExistingDirectory(path string) string {
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return findExistingDirectory(filepath.Dir(path))
+	}
+	return path
+}
+
+// createParents is os.MkdirAll with mode 0755, whatever the umask.
+func createParents(path string) error {
+	existing := findExistingDirectory(path)
+	err := os.MkdirAll(path, 0o755)
+	for ; err == nil && path != existing; path = filepath.Dir(path) {
+		err = os.Chmod(path, 0o755)
+	}
+	return err
 }
 
 func checkCertificates(cluster *config.Cluster, units []Unit) error {
@@ -116,7 +157,7 @@ func (o fileOwner) changeTreeOwner(directory string) error {
 }
 
 func installUnit(cluster *config.Cluster, unit Unit, owner fileOwner) error {
-	if err := os.MkdirAll(filepath.Dir(unit.DataDirectory), 0o755); err != nil {
+	if err := createParents(filepath.Dir(unit.DataDirectory)); err != nil {
 		return err
 	}
 	if err := os.Mkdir(unit.DataDirectory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
