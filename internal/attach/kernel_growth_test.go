@@ -3,6 +3,7 @@ package attach
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/epochvol/epochvol/internal/device"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // busyKernel is a fakeKernel that freezes its queue as Linux 6.12 does, and is that freeze too.
@@ -80,6 +82,12 @@ func TestChangeOfSizeWaitsOnlyForWithheldReply(t *testing.T) {
 	if kernel.lockedCount != 1 || kernel.sizeBytes != 3<<30 {
 		t.Errorf("lockedCount=%d sizeBytes=%d, expected 1 and 3 GiB", kernel.lockedCount, kernel.sizeBytes)
 	}
+	var err error
+	if kernel.lockedCount > 0 {
+		err = fmt.Errorf("the driver holds its lock while it needs %d reply of this process", kernel.lockedCount)
+	}
+	knownissue.ExpectFailure(t, "A host that is killed at one instant of a resize hangs the NBD devices of Linux 6.12",
+		err, "needs 1 reply")
 }
 
 func TestKernelDeviceKeepsItsSizeAfterItsConnectionHasClosed(t *testing.T) {

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // createInterruptedHeader returns a device that has the first writeCount writes of header, and then userWrites.
@@ -65,4 +67,15 @@ func TestLUKSHeaderIsReplacedOnlyWhileUnusableAndAlone(t *testing.T) {
 			}
 		})
 	}
+}
+
+// 77829a80 wrote its marker to the last MiB, and then let cryptsetup write the key slots to the device.
+func TestIncompleteHeaderOfPreviousReleaseIsReplaced(t *testing.T) {
+	header := make([]byte, luksUsedBytes)
+	_, _ = rand.Read(header) // It never fails.
+	f := createInterruptedHeader(t, header, 0,
+		deviceWrite{MinLUKSBytes - 1<<20, []byte(MarkerPrefix + "0000000000000001-1")},
+		deviceWrite{luksKeySlotsStart, header[luksKeySlotsStart:]})
+	knownissue.ExpectFailure(t, "An encryption that 77829a80 left incomplete is not repeated",
+		f.runWithDevice(openedDevice.eraseLUKSHeader), errForeignData.Error())
 }

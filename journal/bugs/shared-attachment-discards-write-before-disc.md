@@ -16,6 +16,19 @@ and a failed reply after `DISC` cancels nothing. On real processes, all eight wr
 **Inherent.** The next owner does not know whether a successor wrote at the previous one, so the writes are discarded there, as those of a direct client are. Replicating the writers would not suffice, because a successor's read at the lost owner leaves no trace.
 `TestSharedAttachmentFinishesWriteBeforeDisconnectionAtNextOwner` is marked as expected to fail.
 
+## A planned move
+
+After an owner's crash no fix exists: the history in which a successor has read the old data there, and the one without a successor, leave the same state on every surviving process. The write must take effect in the second, and must not in the first.
+In a planned move the old owner survives, so that proof does not apply.
+
+| Option | Outcome |
+|---|---|
+| The proxy resends such writes as older than every connection of the next owner | Tried. The expected failure passed, but in 4 seeds of `TestRandomClientsOfSharedAttachmentsKeepOrderAndProgress` a closed client's write followed that of its successor at the old owner. Undone |
+| The move waits for them | The volume's limits set that wait: 2,000 writes at 20 IOPS take 100 s, and a stopping node has 60 s. The owner also does not know which of a proxy's clients have sent `DISC`. Not built |
+| The sealed owner sends each proxy its last successor's number, and the next owner accepts that for the following epoch | It seems sound, and was not built. It needs a new forwarding version, a notice that only a seal may send, and a record at the next owner that it has seen every client of its epoch |
+
+The last option remains open. It would save only writes that were never acknowledged, and a mistake in it would overwrite acknowledged ones.
+
 ## A stop of the proxy
 
 SIGTERM closed every connection at once, so 5 of 25 writes took effect at `--max-iops 5`. A proxy now waits for each client that has closed or sent `DISC`.

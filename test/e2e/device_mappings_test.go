@@ -1,12 +1,15 @@
 package e2e_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/epochvol/epochvol/internal/blockformat"
 	"github.com/epochvol/epochvol/test/guest"
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 func TestRemovalClosesExactlyItsOwnMapping(t *testing.T) {
@@ -29,7 +32,26 @@ func TestRemovalClosesExactlyItsOwnMapping(t *testing.T) {
 	t.Log("A refused removal leaves the mapping open.")
 	h.expectError("epochvol attachment remove db </dev/disk/by-id/epochvol-db", "mounted or open")
 	expectContent()
-	h.RunScript("cryptsetup resize " + path + "; udevadm settle; epochvol attachment remove db")
+	h.RunScript("cryptsetup resize " + path + "; udevadm settle")
+
+	t.Log("The driver recognizes the header that cryptsetup has written.")
+	c.runCommand("snapshot", "create", "db", "encrypted")
+	reader, err := c.openClient().OpenSnapshot(t.Context(), "db", "encrypted", "")
+	requireSuccess(t, err)
+	hasHeader, err := blockformat.HasOwnLUKSHeader(reader)
+	if err := errors.Join(err, reader.Close()); !hasHeader || err != nil {
+		t.Errorf("hasHeader=%t and the error is %v, expected a header", hasHeader, err)
+	}
+
+	t.Log("A removal is killed after it has closed the mapping.")
+	_, err = h.TryScript(`mkdir /run/killing; for program in cryptsetup dmsetup; do
+			printf '#!/bin/sh\n%s "$@"; status=$?; [ -e %s ] || kill -KILL $PPID; exit $status' \
+				$(command -v $program) ` + path + ` >/run/killing/$program
+		done; chmod +x /run/killing/*; PATH=/run/killing:$PATH epochvol attachment remove db || true
+		! epochvol attachment list | grep serving || ls ` + path)
+	knownissue.ExpectFailure(t, "A killed `attachment remove` can leave an encrypted attachment without its mapping",
+		err, `(?s)guest: .*serving.*No such file`)
+	h.RunScript("udevadm settle; epochvol attachment remove db")
 
 	t.Log("A delayed encryption does not reach the next volume, after its own device has failed.")
 	h.RunScript(`mkdir /run/bin; printf '#!/bin/sh\ntouch /run/paused; until [ -e /run/resumed ]; do sleep 0.1; done; exec %s "$@"' \

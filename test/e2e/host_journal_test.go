@@ -3,21 +3,46 @@ package e2e_test
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 func TestHostListsWritesThatWereUnconfirmedAtItsRestart(t *testing.T) {
-	testUnconfirmedWritesAtRestart(t, syscall.SIGTERM)
+	_, checkReport := loseWritesDuringRestart(t, func(host *testHost) { host.stopProcess(syscall.SIGTERM) })
+	waitUntil(t, "the report has the lost writes", checkReport)
 }
 
 func TestHostListsWritesThatWereUnconfirmedAtItsKill(t *testing.T) {
-	testUnconfirmedWritesAtRestart(t, syscall.SIGKILL)
+	_, checkReport := loseWritesDuringRestart(t, func(host *testHost) { host.stopProcess(syscall.SIGKILL) })
+	waitUntil(t, "the report has the lost writes", checkReport)
 }
 
-func testUnconfirmedWritesAtRestart(t *testing.T, signal syscall.Signal) {
+func TestHostListsWritesThatWereUnconfirmedAtItsMachinesCrash(t *testing.T) {
+	c, checkReport := loseWritesDuringRestart(t, func(host *testHost) {
+		host.stopProcess(syscall.SIGKILL)
+		sharedDirectory, err := os.Readlink(filepath.Join(host.directory, "positions"))
+		requireSuccess(t, errors.Join(err, os.RemoveAll(sharedDirectory)))
+	})
+	c.waitForVolume("db", "a new generation", func(v *volume) bool { return v.GetGeneration() > 1 })
+	time.Sleep(3 * time.Second) // A host lists its volumes twice a second.
+	checkError := checkReport()
+	response, err := c.openClient().ListFailovers(t.Context(), &epochvolv1.ListFailoversRequest{})
+	requireSuccess(t, err)
+	if checkError == nil && response.GetFailovers()[0].GetMinLostWriteCount() == 0 {
+		t.Skip("the failover has lost no write")
+	}
+	knownissue.ExpectFailure(t, "A crash of a host's machine loses its list of unconfirmed writes", checkError,
+		"writes were acknowledged")
+}
+
+// loseWritesDuringRestart calls stopHost after the region's loss. checkReport requires that the report has every lost write.
+func loseWritesDuringRestart(t *testing.T, stopHost func(*testHost)) (_ *testCluster, checkReport func() error) {
 	c := startCluster(t, "--nodes-per-region", "1", "--region-timeout", shortRegionTimeout)
 	c.createVolume("db", "1GiB", "east")
 	c.waitUntilProtected()
@@ -35,10 +60,10 @@ func testUnconfirmedWritesAtRestart(t *testing.T, signal syscall.Signal) {
 	c.waitForVolume("db", "confirmed writes", func(v *volume) bool { return v.GetConfirmedSequence() > 1 })
 	c.runLocal("partition", "east")
 	c.runLocal("kill", "east")
-	host.stopProcess(signal)
+	stopHost(host)
 	host.startProcess()
 	admin, acknowledgedCount := c.openClient(), <-acknowledgedCounts
-	waitUntil(t, "the report has the lost writes", func() error {
+	return c, func() error {
 		response, err := admin.ListFailovers(t.Context(), &epochvolv1.ListFailoversRequest{})
 		for _, failover := range response.GetFailovers() {
 			if failover.GetLastSurvivingSequence()+failover.GetMinLostWriteCount() >= acknowledgedCount {
@@ -47,5 +72,5 @@ func testUnconfirmedWritesAtRestart(t *testing.T, signal syscall.Signal) {
 			}
 		}
 		return errors.Join(err, fmt.Errorf("%d writes were acknowledged, and the failovers are {%v}", acknowledgedCount, response))
-	})
+	}
 }
