@@ -55,6 +55,10 @@ In two profiles at 12,000 blocks/s, encoding and decoding fell from 1,214 to 651
 A write reaches another region up to 15 ms later, and its mirror up to 5 ms later. The [worst cases](loss-window-worst-cases.md) keep their sums:
 those need a full budget, whose link is busy with earlier batches, and a throttled group has the old interval.
 
+TCP notices a lost packet by the next one, so the longer interval also delays its repair, and more losses last until the hedge.
+With 0.1% loss and 12 nodes at 6,250 blocks/s, 45 s with the interval had 137 hedges of a group, and 45 s without it 13.
+A block still cost 218 µs against 239, and the other regions took 2,730 packets a second against 4,160. The tail of synchronous commits was not measured.
+
 The first version also delayed the batches of a node with one writing group, which has too few to gain anything.
 It then failed `TestRestoredOwnerSuppliesItsPrefixWithoutAController`, in which only a batch can reveal a disk's restore 10 ms after a write.
 
