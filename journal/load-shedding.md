@@ -66,8 +66,32 @@ Six nodes own 20 volumes each, and can carry 3.7 times the steady load. The burs
 
 Two further bursts moved no group off either node. Equally overloaded machines moved nothing.
 
+A harder variant ran once for each cell, and is no test. Sixteen nodes own 83 volumes each, one has the hot volume, two have half the speed, and the others differ by 12%. In the burst a handover takes about 3 s, and its pause counts as lost. The cells give the carried share, and the last machine's time to the median's.
+
+| Usual node's limit, in steady loads | Steady load first | Before | After | With four times the pauses at once |
+|---|---|---|---|---|
+| 4.2 | 10 s | 95.3%; 1.63 | 98.2%; 1.39 | 98.8%; 1.33 |
+| 4.2 | 90 s | 95.1%; 1.67 | 98.2%; 1.72 | 98.9%; 1.41 |
+| 3.3 | 90 s | 90.7%; 2.41 | 93.1%; 4.28 | 94.8%; 4.10 |
+| 2.2 | 90 s | 58.2%; 3.40 | 58.2%; 4.75 | 58.2%; 5.01 |
+
+The last column is the product: a shed group's pause counts a quarter for the pace of the moves.
+
+**The ratio of 1.1 is missed there, and shedding can make it worse.** The model's node serves its mirrors first, and each handover adds one. A machine that hardly carries its mirrors then has few volumes, which get almost nothing. Where every machine is overloaded, no handover gains anything.
+
+## What the steady load predicts
+Two runs on 48 machines compare a node's commit time at the steady load with the blocks/s that its volumes got in the burst.
+
+| Commit at the steady load | Nodes in both runs | Blocks/s in the burst |
+|---|---|---|
+| 1 to 6.3 ms | 66 | 12,200 to 15,500, without a trend |
+| 6.7 to 8.1 ms | 6 | 12,200 |
+| 7 to 37 ms | 16 | 6,800 to 10,000 |
+
+The median is 3 ms. So the excess of 5 ms selects about the right machines, and a weight from smaller differences was not built.
+
 ## Costs and limits
-- On 48 machines, a handover took 2 to 5 s in the burst, and at most about 12 mean groups may pause at once. So a burst that overloads many nodes is over before they have shed. The steady load must show the difference.
+- On 48 machines, a handover took 2 to 5 s in the burst. The groups that pause at once for shedding have at most 1.2% of the cluster's writes, or those of 32 mean groups if that is more.
 - A moved group keeps its standby. In the model of 48 nodes, an owner then had up to 18 peers instead of 16.
 - A machine that cannot carry its followers' 58% is not helped by handovers.
 - The hot volume itself is limited by its depth and its round trips. Once its node owns little else, that node's carried share is the volume's.

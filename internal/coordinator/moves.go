@@ -16,6 +16,8 @@ const (
 	maxPausedWriteShare = 0.003
 	// That share is at least minPausedGroupCount mean groups, since in a small cluster any one pause exceeds it.
 	minPausedGroupCount = 8
+	// The clients of a group that an overloaded node sheds wait anyway, so its pause counts with shedPauseWeight.
+	shedPauseWeight = 0.25
 	// These two bound the pauses of idle groups. The first counts a node as the old and as the new owner.
 	maxPausedCountPerNode = 32
 	maxPausedGroupCount   = 500
@@ -62,6 +64,7 @@ type pausedGroup struct {
 	nodeNames [2]string
 	epoch     uint64
 	deadline  time.Duration
+	isShed    bool
 }
 
 // countMove counts the committed recovery r if it has changed the owner.
@@ -179,7 +182,11 @@ func (c *Coordinator) admitMoves(now time.Duration) (batches nodeBatches[*recove
 	rateBudget := max(meanRate*max(maxPausedWriteShare*float64(c.fleet.GetTotalLoad().GroupCount), minPausedGroupCount), placement.MinUnitBytesPerSecond)
 	pausedCounts := map[string]int{}
 	countPause := func(paused pausedGroup) {
-		rateBudget -= float64(c.getGroupLoad(paused.group).WriteBytesPerSecond)
+		rate := float64(c.getGroupLoad(paused.group).WriteBytesPerSecond)
+		if paused.isShed {
+			rate *= shedPauseWeight
+		}
+		rateBudget -= rate
 		pausedCounts[paused.nodeNames[0]]++
 		pausedCounts[paused.nodeNames[1]]++
 	}
@@ -196,7 +203,8 @@ func (c *Coordinator) admitMoves(now time.Duration) (batches nodeBatches[*recove
 		}
 		nodeNames := [2]string{g.record.Owner.Node, m.destination.record.Name}
 		if max(pausedCounts[nodeNames[0]], pausedCounts[nodeNames[1]]) < maxPausedCountPerNode {
-			paused := pausedGroup{g, nodeNames, g.record.Epoch, now + pauseTimeout}
+			isShed := m.purpose == purposeHotNode && c.fleet.IsShedding(nodeNames[0], now)
+			paused := pausedGroup{g, nodeNames, g.record.Epoch, now + pauseTimeout, isShed}
 			countPause(paused)
 			q.paused = append(q.paused, paused)
 			r := c.newRecovery(g, m.cause)

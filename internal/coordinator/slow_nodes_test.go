@@ -153,6 +153,16 @@ func TestMildStallMovesOnlyAPartOfTheGroups(t *testing.T) {
 	}
 }
 
+// Other planned moves pause 8 of the 80 groups at a time.
+func TestOverloadedNodeShedsAWholeStepAtOnce(t *testing.T) {
+	t.Parallel()
+	m := createEvenFleet(t)
+	m.runCommits(map[*modelNode]time.Duration{m.listNodes("east")[0]: 9 * time.Millisecond}, 5*time.Second)
+	if len(m.pauses) <= 8 || m.pauses[len(m.pauses)-1].start != m.pauses[0].start {
+		t.Errorf("the pauses are %v, expected more than 8 with the same start", m.pauses)
+	}
+}
+
 func TestSevereStallThatEndsBeforeItsVerdictMovesNothing(t *testing.T) {
 	t.Parallel()
 	m := createEvenFleet(t)
