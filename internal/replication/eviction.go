@@ -2,6 +2,7 @@ package replication
 
 import (
 	"slices"
+	"time"
 
 	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/eventloop"
@@ -27,6 +28,8 @@ type optionalCopies struct {
 	hasEvictableCopy, hasEvictableDrill, isEvictionRunning bool
 	// These are the results of measureOptionalData.
 	drillBytes, optionalCopyBytes uint64
+	// evictionWaitTime is for how long isEvicting has held without a break.
+	evictionWaitTime time.Duration
 }
 
 // reconcileOptionalCopy follows the record. The optional part is the first hole of an empty standby.
@@ -101,8 +104,14 @@ func (e *Engine) isEvicting() bool {
 }
 
 // mustEvictOptionalData reports whether writes need more space than the mirrors' copies and the
-// transient bytes can free.
-func (e *Engine) mustEvictOptionalData() bool { return e.exceedsEvictionLimit(e.getSettledBytes()) }
+// transient bytes can free. Those count for at most maxLogShortage: a record that is not in the index
+// can stay transient until its owner sends more, and that owner may be waiting for this eviction.
+func (e *Engine) mustEvictOptionalData() bool {
+	if e.classSpace.evictionWaitTime > maxLogShortage {
+		return e.exceedsEvictionLimit(e.store.GetUsage().LiveBytes)
+	}
+	return e.exceedsEvictionLimit(e.getSettledBytes())
+}
 
 func (e *Engine) exceedsEvictionLimit(sizeBytes uint64) bool {
 	switch {
@@ -132,7 +141,12 @@ func (e *Engine) startEviction() {
 	if !s.hasEvictableCopy {
 		s.optionalCopyBytes = 0
 	}
-	if s.isEvictionRunning || !e.isEvicting() || !e.mustEvictOptionalData() {
+	if !e.isEvicting() {
+		s.evictionWaitTime = 0
+		return
+	}
+	s.evictionWaitTime += tickInterval
+	if s.isEvictionRunning || !e.mustEvictOptionalData() {
 		return
 	}
 	s.isEvictionRunning = true
