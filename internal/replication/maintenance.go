@@ -31,7 +31,9 @@ func (e *Engine) runCollector(task *eventloop.Task) {
 			e.awaitReadTurn(task, maintenanceStepBytes)
 			return
 		}
-		for ; taskCount < store.CollectionStageCount; taskCount++ {
+		// The count is fixed in advance, since a task ends at once if collection has just caught up.
+		for range store.CollectionStageCount - taskCount {
+			taskCount++
 			e.scheduler.SpawnTask(func(task *eventloop.Task) {
 				if err := e.collectWhileBehind(task); err != nil {
 					e.failStore(err)
