@@ -9,9 +9,14 @@ import "slices"
 const maxUnitBlockCount = 4
 
 // blockUnits holds the reads that have no slot yet, in aligned units of 1, 2 and maxUnitBlockCount blocks.
-type blockUnits struct{ singles, pairs, quadruples []blockRead }
+type blockUnits struct {
+	singles, pairs, quadruples []blockRead
+	// skipCount single slots may still stay free. Without that limit, one step could use up all targets.
+	skipCount int
+}
 
-func makeBlockUnits(reads []blockRead) (u blockUnits) {
+func makeBlockUnits(reads []blockRead) blockUnits {
+	u := blockUnits{skipCount: len(reads) / 4}
 	for len(reads) > 0 {
 		switch {
 		case startsWithUnit(reads, maxUnitBlockCount):
@@ -44,7 +49,8 @@ func takeReads(reads *[]blockRead, count int) []blockRead {
 	return taken
 }
 
-// takeUnit returns the blocks for a run of slotCount free slots, or nil if it would have to divide a pair.
+// takeUnit returns the blocks for a run of slotCount free slots, or nil to skip a single slot.
+// u must not be empty.
 func (u *blockUnits) takeUnit(slotCount int) []blockRead {
 	switch {
 	case slotCount >= maxUnitBlockCount && len(u.quadruples) > 0:
@@ -56,8 +62,12 @@ func (u *blockUnits) takeUnit(slotCount int) []blockRead {
 		return takeReads(&u.pairs, 2)
 	case len(u.singles) > 0:
 		return takeReads(&u.singles, 1)
+	case u.skipCount > 0:
+		u.skipCount--
+		return nil
 	}
-	return nil
+	u.singles = append(u.singles, u.takeUnit(2)...)
+	return takeReads(&u.singles, 1)
 }
 
 // listRemainingReads sorts them by location.

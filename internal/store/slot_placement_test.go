@@ -30,3 +30,18 @@ func TestSlotReuseKeepsPagesTogether(t *testing.T) {
 		t.Fatalf("dividedCount=%d of the copiedCount=%d pages in reused segments are not adjacent", dividedCount, copiedCount)
 	}
 }
+
+func TestSingleSlotsTakePagesAfterAFewAreSkipped(t *testing.T) {
+	const blockCount = 64
+	reads := make([]blockRead, blockCount)
+	for index := range reads {
+		reads[index].Block = uint64(index)
+	}
+	units, slotCount := makeBlockUnits(reads), 0
+	for placedCount := 0; placedCount < blockCount; slotCount++ {
+		if slotCount == blockCount*5/4 {
+			t.Fatalf("slotCount=%d single slots took placedCount=%d of %d blocks", slotCount, placedCount, blockCount)
+		}
+		placedCount += len(units.takeUnit(1))
+	}
+}
