@@ -10,11 +10,12 @@ A window must cover a delay at the follower, and must not cover a queue on the p
 |---|---|---|
 | The follower's hold time | A slow store | A wait before the store |
 | A lease's round trip minus TCP's own (`tcpi_rtt`) | A wait of either process, also if all followers are late | A pause of the whole machine, which delays TCP too |
+| The delay of each process's ticks, which a grant reports | A pause of a process or its machine, also one that every lease misses | A pause below about 100 ms |
 | A late lease on a link that the region's other links overtake | A pause of one follower's machine | A delay that all followers share |
 | A constant excess that a larger window does not raise | A longer route, within 2 s instead of 1 ms a second | A varying delay |
 | The operator's guarantee | That a delay below 70% of the share is no full link | Anything without that setting |
 
-What remains is a varying delay inside the kernels of all followers of a region, without a guarantee. That cannot be told from a queue that other nodes have built.
+What remains is a varying delay in the network to all followers of a region, without a guarantee. That cannot be told from a queue that other nodes have built.
 
 ## The rules
 1. The window and the unconfirmed log's limit grow by the follower's delay, up to 650 ms.
@@ -34,6 +35,7 @@ What remains is a varying delay inside the kernels of all followers of a region,
 | End it after any backlog | Real processes had a backlog because of the budget, and lost their window for a second |
 | Update the arrived bytes only with the link's own confirmations | A blocked link has none for 400 ms, and so sent in bursts |
 | Let light groups stay exposed beside a link that needs more than its budget | Their writes kept the limit in force. 89 to 90% of the load, against 95% |
+| Leases as the only evidence of a pause | A follower that ran for 50 ms in every 200 ms answered each lease at once, and its link carried 89% |
 | A new route ends the link's saturation at once | In a model, a common queue that was tried as a route reached 470 ms, against 275 ms |
 | Count the budget after compression | Rejected on paper. A restarted stream, the witness's link and a mirror's tail may carry the exposed bytes uncompressed, so it would weaken the bound of 1/16. Text that compresses to half therefore still gets half of the budget |
 

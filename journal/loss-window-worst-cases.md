@@ -94,10 +94,8 @@ Neither is charged to `guaranteed_bandwidth`, and neither broke the window in th
 The tests are `TestLossWindowHoldsAtTheGuaranteeBesideARelay` and `...BesideLearners`.
 
 ## What remains
-[Known issues](../docs/known-issues.md#lost-data) lists these.
+Reading the design showed five further gaps. All were reproduced, and [four are fixed](bugs/gaps-in-a-crashed-owners-tail.md).
 
-- A reply can precede its report to the mirror by under a millisecond. After a crash in between, that write waits with the held ones for up to 4 s. It arrives in time on a healthy link, but at 1/16 it shares the link with the held records of other groups.
-- The standby and the witness both fetch a tail. If they are in one region, as during another region's outage, they share the link, and the tail can take twice as long.
-- A mirror's offer stops before a large record that only the other remote follower holds. If that follower fails together with the owner, the later writes wait for the takeover.
-- A crash discards the batches that have arrived behind an incomplete one on another stripe. The sums above allow 0.1 s for that, but a local cluster delivered no batch for 2 s after a fall.
-- With TLS, a stripe's bytes count only once a record of up to 16 KiB is complete. Below 64 KB/s for each stripe, a silent owner's log can still look idle.
+The fifth is a [known issue](../docs/known-issues.md#lost-data). A crash discards the bytes that have arrived of incomplete batches, and of those behind them. The sums above allow 0.1 s for that, but stripes that share a slow link can complete no batch for 2 s. In the simulation, a write of 1.2 MiB at 0.5 MB/s then took 5.1 to 5.4 s. After a fall to 1/16, the worst moment for the crash gave 4.1 to 5.3 s.
+
+No fix was built. The owner cannot reorder what its kernel already has. The follower would have to keep the incomplete messages of a closed session, and fetch only the byte ranges between them. With equal shares the stripes hold parts of chunks, which may be compressed, so keeping whole messages would gain little. Halving both budgets would also close the gap, but even 230 ms throttles up to 9.5% of the light writes.

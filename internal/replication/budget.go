@@ -64,11 +64,14 @@ func (s *stream) hasBudgetFor(sequence store.Sequence, now time.Duration) bool {
 	if sequence > o.confirmed && (!p.isReachable(now) || p.sender.isYielding || !s.hasSpaceFor(sequence)) {
 		return false
 	}
+	if sequence > o.confirmed && sequence <= o.reserved {
+		return true
+	}
 	if s.mustAwaitTurn(sequence) {
 		return false
 	}
 	return p.sender.flow.CanAcknowledge(flow.Write{
-		UnsentBytes:        s.countUnsentBytes(sequence) - s.share.UnsentBytes,
+		UnsentBytes:        s.countUnsentBytes(max(sequence, o.reserved)) - s.share.UnsentBytes,
 		ExposedBytes:       o.countBytesBetween(max(o.confirmed, sequence-1), sequence),
 		GroupBytes:         o.countBytesBetween(o.confirmed, o.appended),
 		BulkBytes:          o.countBulkBytesBefore(sequence),
@@ -149,7 +152,7 @@ func (s *stream) countUnsentBytes(sequence store.Sequence) uint64 {
 func (o *owner) updateExposure() {
 	o.exposedBytes = 0
 	if !o.isFenced {
-		o.exposedBytes = o.countBytesBetween(o.confirmed, o.acknowledged)
+		o.exposedBytes = o.countBytesBetween(o.confirmed, o.getExposedEnd())
 	}
 	o.standby.updateShare()
 	o.witness.updateShare()
@@ -166,7 +169,7 @@ func (s *stream) updateShare() {
 			share.UnconfirmedBytes = o.countBytesBetween(o.confirmed, o.appended)
 		}
 		share.ExposedBytes = o.exposedBytes
-		share.UnsentBytes = min(s.countUnsentBytes(o.acknowledged), o.exposedBytes)
+		share.UnsentBytes = min(s.countUnsentBytes(o.getExposedEnd()), o.exposedBytes)
 	}
 	s.peer.sender.flow.ReplaceShare(s.share, share)
 	s.share = share

@@ -73,11 +73,13 @@ type Engine struct {
 	// durableRevision is that of the last assignment that is durable.
 	durableRevision int64
 	// revision is that of the last applied assignment. The node serves once it is not 0.
-	revision                         int64
-	stop                             stopState
-	isShuttingDown, isStopped        bool
-	startTime, readyTime             time.Duration
-	lastTickTime                     time.Duration
+	revision                  int64
+	stop                      stopState
+	isShuttingDown, isStopped bool
+	startTime, readyTime      time.Duration
+	lastTickTime              time.Duration
+	// pauseTime is a decaying maximum of the delay of the ticks.
+	pauseTime                        time.Duration
 	tickCount                        uint64
 	connectedTime, lastRemoteContact time.Duration
 	remoteLeaseExpiry                time.Duration
@@ -255,6 +257,7 @@ func (e *Engine) runTick() {
 		e.connectedTime = now
 	}
 	e.sampleWaits(now-e.lastTickTime, now)
+	e.recordTickInterval(now - e.lastTickTime)
 	e.lastTickTime = now
 	e.tickCount++
 	e.dropExpiredRecords(now)

@@ -14,11 +14,12 @@ import (
 
 const (
 	trafficSampleTime = 3 * time.Second
-	// A region is saturated if its links had delayed batches at this share of a sample's ticks.
-	saturatedTickPercent = 90
-	// The window of a saturated link can keep its queue so short that only 80% of the ticks have one.
-	// A burst's first sample has a similar share, so this one must hold in two consecutive samples.
-	sustainedTickPercent = 75
+	// A region is saturated if its links had delayed batches at this share of the ticks, in the last
+	// two samples and in the running one. That time spans the last samples of the other nodes, to
+	// whose rates the controller adds this one. A saturated link's window can leave 20% without a delay.
+	saturatedTickPercent = 75
+	// The running sample counts from minRunningTickCount ticks on.
+	minRunningTickCount = 8
 	// throttledLoadRetention is how long the status reports that writes have waited on a healthy link.
 	throttledLoadRetention = 10 * time.Minute
 	// A sample counts as throttled if more than one in throttledWriteRatio of its writes waited.
@@ -96,6 +97,19 @@ func (e *Engine) sampleTraffic(now time.Duration) {
 			m.regions[name].delayedTickCount++
 		}
 	}
+	m.removeEndedSaturation()
+}
+
+// removeEndedSaturation replaces elements of traffic, to which an earlier status may still refer.
+func (m *trafficMonitor) removeEndedSaturation() {
+	for index, traffic := range m.traffic {
+		running := m.regions[traffic.Region]
+		isDelayed := running != nil && 100*running.delayedTickCount >= saturatedTickPercent*m.tickCount
+		if traffic.IsSaturated && m.tickCount >= minRunningTickCount && !isDelayed {
+			m.traffic = slices.Clone(m.traffic)
+			m.traffic[index] = &wire.RegionTraffic{Region: traffic.Region, BytesPerSecond: traffic.BytesPerSecond}
+		}
+	}
 }
 
 func (m *trafficMonitor) finishSample(node *flow.Node, metrics *Metrics, now time.Duration) {
@@ -107,7 +121,7 @@ func (m *trafficMonitor) finishSample(node *flow.Node, metrics *Metrics, now tim
 		m.delayedPercents[name] = percent
 		m.traffic = append(m.traffic, &wire.RegionTraffic{
 			Region: name, BytesPerSecond: getRate(node.GetRegion(name).GetDeliveredBytes() - sample.startBytes),
-			IsSaturated: percent >= saturatedTickPercent || min(percent, previousPercents[name]) >= sustainedTickPercent,
+			IsSaturated: min(percent, previousPercents[name]) >= saturatedTickPercent,
 		})
 	}
 	slices.SortFunc(m.traffic, func(a, b *wire.RegionTraffic) int { return strings.Compare(a.Region, b.Region) })

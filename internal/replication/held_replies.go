@@ -11,19 +11,19 @@ import (
 
 // The records whose replies an owner holds back can be twice the budget. After its crash they must not
 // take the link from the answered records of other groups. So the owner tells the mirror where they
-// begin, and the mirror's offer tells the followers. The report only orders transfers: an outdated one
-// delays a record, and never omits it.
+// begin, and the mirror's offer tells the followers. An outdated report delays a record,
+// so reply_gate.go answers a record that was reported only once the mirror has a later report.
 
 // findFirstHeldSequence returns the first record whose reply waits, or will wait, for more than the
 // commit and the mirror. It returns 0 if there is none.
 func (o *owner) findFirstHeldSequence(now time.Duration) store.Sequence {
-	next := o.acknowledged + 1
+	next := o.getExposedEnd() + 1
 	switch {
 	case next > o.appended || next <= o.confirmed:
 		return 0
 	case o.lastThrottleTime == now || now-o.getEntry(next).times.appendTime >= tickInterval:
 		return next
-	case o.countBytesBetween(o.acknowledged, o.appended) <= flow.MinWindowBytes:
+	case o.countBytesBetween(next-1, o.appended) <= flow.MinWindowBytes:
 		return 0
 	}
 	// The mirror receives a burst before the owner has tried to answer it.
@@ -52,15 +52,21 @@ func (o *owner) reportHeldReplies(now time.Duration) {
 		return
 	}
 	firstHeld := o.findFirstHeldSequence(now)
-	if firstHeld == s.sentFirstHeld {
+	p, gate := s.peer, &s.gate
+	if gate.needsEcho(firstHeld) {
+		gate.echoLink, gate.nextLimit, gate.reportTime = p.leaseLink, 0, 0
+		p.echoStreams = append(p.echoStreams, s)
+	} else if firstHeld == gate.sentFirstHeld {
 		return
 	}
-	s.sentFirstHeld = firstHeld
-	p := s.peer
+	gate.sentFirstHeld = firstHeld
+	gate.lowerLimit(firstHeld)
 	if len(p.heldReplies) == 0 {
 		o.engine.scheduler.PostCallback(p.sendHeldReplies)
 	}
-	report := &wire.GroupTail{GroupId: uint64(o.group.id), Epoch: uint64(o.epoch), FirstHeldSequence: uint64(firstHeld)}
+	report := &wire.GroupTail{
+		GroupId: uint64(o.group.id), Epoch: uint64(o.epoch), Start: uint64(o.getHorizon()), FirstHeldSequence: uint64(firstHeld),
+	}
 	if remote := o.findAdmittingStream(); remote != nil {
 		report.HeldDelayNanoseconds = int64(remote.peer.sender.flow.GetWorstDrainTime())
 	}
@@ -70,17 +76,27 @@ func (o *owner) reportHeldReplies(now time.Duration) {
 // sendHeldReplies uses the lease session, since the log session queues behind the held records.
 func (p *peer) sendHeldReplies() {
 	if p.leaseLink != nil {
-		held := &wire.PeerMessage_HeldReplies{HeldReplies: &wire.TailList{Tails: p.heldReplies}}
-		p.leaseLink.sendMessage(&wire.PeerMessage{Kind: held}, nil)
+		list := &wire.TailList{Tails: p.heldReplies}
+		p.lastReportTime = max(p.engine.getTime(), p.lastReportTime+1)
+		for _, s := range p.echoStreams {
+			if s.gate.reportTime == 0 {
+				s.gate.reportTime, list.ReportNanoseconds = p.lastReportTime, int64(p.lastReportTime)
+			}
+		}
+		p.leaseLink.sendMessage(&wire.PeerMessage{Kind: &wire.PeerMessage_HeldReplies{HeldReplies: list}}, nil)
 	}
 	p.heldReplies = nil
 }
 
-func (e *Engine) applyHeldReplies(list *wire.TailList) {
+func (e *Engine) applyHeldReplies(l *link, list *wire.TailList) {
 	for _, held := range list.Tails {
 		if g := e.groups[store.GroupID(held.GroupId)]; g != nil {
 			g.tail.heldReport = held
 		}
+	}
+	if list.ReportNanoseconds != 0 {
+		echo := &wire.PeerMessage_TailReply{TailReply: &wire.TailList{ReportNanoseconds: list.ReportNanoseconds}}
+		l.sendMessage(&wire.PeerMessage{Kind: echo}, nil)
 	}
 }
 

@@ -17,6 +17,8 @@ const maxProtectedLag = LossWindow - 3*time.Second
 type lagState struct {
 	// exposedBytes is the group's part of the node's acknowledged and unconfirmed bytes.
 	exposedBytes uint64
+	// The writes through reserved count in exposedBytes, although their replies may await the mirror (reply_gate.go).
+	reserved store.Sequence
 	// inheritedMark covers the writes through the fork that are known to have been answered.
 	inheritedMark replyMark
 	inheritedLog  inheritedLog

@@ -142,6 +142,7 @@ func (p *peer) grantLease(l *link, request *wire.LeaseRequest) {
 	grant := &wire.LeaseGrant{
 		SendNanoseconds: request.SendNanoseconds, StoreId: e.identity.StoreId, SealNumber: e.sealNumber,
 		Space: e.describeSpace(), GrantNanoseconds: int64(now), LacksLease: p.isLackingLease(now),
+		PauseNanoseconds: int64(e.pauseTime),
 	}
 	for _, pending := range p.seals {
 		grant.Seals = append(grant.Seals, &wire.GroupSeal{
@@ -176,7 +177,8 @@ func (p *peer) applyGrant(grant *wire.LeaseGrant) {
 		p.receipt = grantReceipt{grant.GrantNanoseconds, now, e.scheduler.GetWallTime().UnixNano()}
 	}
 
-	p.recordRoundTrip(max(now-sendTime, time.Microsecond), now)
+	p.applyEcho(sendTime - 1) // A mirror of 77829a80 echoes no report.
+	p.recordRoundTrip(max(now-sendTime, time.Microsecond), time.Duration(grant.PauseNanoseconds), now)
 	if !hadLease {
 		for _, o := range e.owners {
 			o.resumeRequests()
@@ -185,15 +187,22 @@ func (p *peer) applyGrant(grant *wire.LeaseGrant) {
 	}
 }
 
-// recordRoundTrip takes the round trip of a lease. TCP's average follows a change sooner on a busy
-// log session than on the lease session.
-func (p *peer) recordRoundTrip(roundTrip, now time.Duration) {
+// recordTickInterval measures the pauses of this process. Leases can miss those, and TCP can share them.
+func (e *Engine) recordTickInterval(interval time.Duration) {
+	e.pauseTime = max(e.pauseTime-e.pauseTime/16, min(interval-tickInterval, flow.StallTimeout))
+}
+
+// recordRoundTrip takes the round trip of a lease, and the peer's Engine.pauseTime. TCP's average
+// follows a change sooner on a busy log session than on the lease session.
+func (p *peer) recordRoundTrip(roundTrip, pauseTime, now time.Duration) {
 	sample := flow.RoundTripSample{Lease: roundTrip, TCP: roundTrip}
 	if p.isRemote() {
 		sample.TCP = max(p.leaseLink.getRoundTrip(), p.sender.link.getRoundTrip())
 		sample.IsOvertaken = p.sender.flow.IsOvertaken()
 	}
-	p.sender.flow.RecordLeaseDelay(p.route.RecordRoundTrip(sample, now))
+	delay := p.route.RecordRoundTrip(sample, now)
+	delay.InProcesses = max(delay.InProcesses, pauseTime, p.engine.pauseTime)
+	p.sender.flow.RecordLeaseDelay(delay)
 	p.roundTrip, p.minRoundTrip = roundTrip, p.route.GetMinRoundTrip()
 }
 

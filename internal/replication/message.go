@@ -37,7 +37,7 @@ type Session interface {
 	GetRoundTrip() time.Duration
 	// SetPathCongested stops the duplicates that silence causes, while isCongested is true.
 	SetPathCongested(isCongested bool)
-	// HasReceivedWithin reports whether any byte has arrived from another region within interval.
+	// HasReceivedWithin reports whether any byte has arrived within interval.
 	HasReceivedWithin(interval time.Duration) bool
 	// GetPartialBytes returns what has arrived of the messages that are not yet delivered.
 	GetPartialBytes() int

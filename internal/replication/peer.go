@@ -30,6 +30,9 @@ type peer struct {
 
 	// heldReplies are due in the next PeerMessage.HeldReplies.
 	heldReplies []*wire.GroupTail
+	// lastReportTime differs for each such message. echoStreams await the echo of one.
+	lastReportTime time.Duration
+	echoStreams    []*stream
 
 	leaseState
 	grantState
@@ -231,9 +234,9 @@ func (e *Engine) HandleMessage(session Session, message *Message) {
 	case *wire.PeerMessage_TailOffer:
 		e.acceptTailOffer(l, kind.TailOffer)
 	case *wire.PeerMessage_TailReply:
-		e.applyTailReply(kind.TailReply)
+		e.applyTailReply(l, kind.TailReply)
 	case *wire.PeerMessage_HeldReplies:
-		e.applyHeldReplies(kind.HeldReplies)
+		e.applyHeldReplies(l, kind.HeldReplies)
 	case *wire.PeerMessage_LogBatch:
 		if l.receiver != nil {
 			l.receiver.receiveBatch(message)

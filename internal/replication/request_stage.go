@@ -94,6 +94,8 @@ func (o *owner) getLogStage() string {
 		}
 	}
 	switch {
+	case sequence <= o.reserved && o.mustAwaitEcho(sequence):
+		return stageMirror
 	case o.lastThrottleTime < entry.times.durableTime:
 		return stageEventLoop // Nothing has refused its acknowledgement.
 	case isConfirmed:

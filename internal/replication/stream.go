@@ -32,8 +32,7 @@ type stream struct {
 	position      store.Sequence
 	fragmentBytes int
 	sentHorizon   store.Sequence
-	// sentFirstHeld is the last value of reportHeldReplies since the stream's start.
-	sentFirstHeld store.Sequence
+	gate          replyGate
 	// skipTime is when skipConfirmedLog last advanced position.
 	skipTime time.Duration
 	// partialBytes is the stream's part of sender.partialBytes, for the record partialSequence.
@@ -158,7 +157,7 @@ func (s *stream) setActive(isActive bool) {
 // still has that, and otherwise gets the tail first: a new range at the horizon.
 func (s *stream) restartStream() {
 	o := s.owner
-	s.isStarted, s.fragmentBytes, s.commands, s.sentFirstHeld = false, 0, nil, 0
+	s.isStarted, s.fragmentBytes, s.commands, s.gate.sentFirstHeld = false, 0, nil, 0
 	canContinue := s.hasConfirmation && s.end >= o.logStart
 	switch {
 	case s.isMirror() && s.keepsFullCopy() && canContinue:

@@ -41,10 +41,13 @@ func (e *Engine) acceptTailOffer(l *link, offer *wire.TailList) {
 			if index := slices.IndexFunc(tail.LargeSequences, func(large uint64) bool { return large > uint64(g.end) }); index >= 0 {
 				tail.End = min(tail.End, tail.LargeSequences[index]-1)
 			}
+			if tail.End == uint64(end) && !g.transfer.HasTailFetchFailed() {
+				reply.FetchingGroupIds = append(reply.FetchingGroupIds, tail.GroupId)
+			}
 			g.transfer.StartTailFetch(l.peer.name, tail, tailReceiver{g})
 		}
 	}
-	if len(reply.Tails) > 0 {
+	if len(reply.Tails)+len(reply.FetchingGroupIds) > 0 {
 		message := &wire.PeerMessage{Kind: &wire.PeerMessage_TailReply{TailReply: reply}}
 		e.callWhenDurable(func() { l.sendMessage(message, nil) })
 	}

@@ -12,8 +12,8 @@ import (
 // region. The recovery that follows can take any time: its controller may fail, or its fetch may
 // stall. So one rule applies, which needs no controller:
 //
-//	While a replica's owner is sealed or absent, the replica offers its present tail to every
-//	remote follower, until one of them has stored the tail's end or the next epoch begins.
+//	While a replica's owner is sealed or absent, the replica offers its present tail to a
+//	remote follower in each region, until one of them has stored the tail's end or the next epoch begins.
 //
 // A follower stores a tail as it stores a recovery's fetch. It confirms nothing, and the next
 // epoch cuts what the fork does not include. An absent owner may resume, so the follower only
@@ -25,6 +25,8 @@ const (
 	tailOfferInterval = offerTickCount * tickInterval
 	// An owner whose lease request is one tick late counts as absent. A needless offer changes no replica.
 	tailSilenceTimeout = (leaseTickCount + 1) * tickInterval
+	// tailReplyTimeout is how long a follower may take to report that it is fetching a tail.
+	tailReplyTimeout = 3 * tickInterval
 )
 
 var remoteRoles = [...]wire.Role{wire.Role_ROLE_STANDBY, wire.Role_ROLE_WITNESS, wire.Role_ROLE_SPARE}
@@ -36,6 +38,8 @@ type groupTail struct {
 	// A remote follower has stored the log of storedEpoch through storedEnd.
 	storedEpoch store.Epoch
 	storedEnd   store.Sequence
+	// secondOfferTime is when the follower after findFirstInSharedRegion gets the offer too, or 0 before the first offer.
+	secondOfferTime time.Duration
 	// heldReport is the last one from an owner (held_replies.go), or nil.
 	heldReport *wire.GroupTail
 }
@@ -74,7 +78,7 @@ func (g *group) offerTail(offer tailOffer, delay time.Duration) {
 		return
 	}
 	if previous == nil {
-		g.tail.offer = new(offer)
+		g.tail.offer, g.tail.secondOfferTime = new(offer), 0
 		e.tailOffers = append(e.tailOffers, g.tail.offer)
 		return
 	}
@@ -118,6 +122,8 @@ func (g *group) offerMirrorTail(delay time.Duration) {
 	}
 	if held := g.tail.heldReport; store.Epoch(held.GetEpoch()) == g.getEpoch() {
 		offer.heldReport = held
+		offer.span.Start = max(offer.span.Start, min(store.Sequence(held.Start), offer.span.End))
+		offer.largeSequences = slices.DeleteFunc(offer.largeSequences, func(large uint64) bool { return large <= held.Start })
 	}
 	g.offerTail(offer, delay)
 }
@@ -165,6 +171,33 @@ func (e *Engine) removeTailOffers(isEnded func(*tailOffer) bool) {
 	})
 }
 
+// findFirstInSharedRegion returns the first of two remote followers that are in one region, or nil.
+func (g *group) findFirstInSharedRegion() *peer {
+	for index, role := range remoteRoles {
+		for _, laterRole := range remoteRoles[index+1:] {
+			first, second := g.findFollowerPeer(role), g.findFollowerPeer(laterRole)
+			if first != nil && second != nil && first.record.Region == second.record.Region {
+				return first
+			}
+		}
+	}
+	return nil
+}
+
+// findExclusiveFollower returns the follower that alone in its region gets the due offer, or nil.
+// Two fetches would share the region's link. The other follower gets it unless this one keeps reporting its fetch.
+func (o *tailOffer) findExclusiveFollower(now time.Duration) *peer {
+	first, tail := o.group.findFirstInSharedRegion(), &o.group.tail
+	if tail.secondOfferTime == 0 {
+		tail.secondOfferTime = now + tailReplyTimeout
+	}
+	if first == nil || !first.isReachable(now) || now >= tail.secondOfferTime {
+		return nil
+	}
+	o.nextOfferTime = min(o.nextOfferTime, tail.secondOfferTime)
+	return first
+}
+
 // sendTailOffers uses the lease sessions, which are open and have no queue.
 func (e *Engine) sendTailOffers(now time.Duration) {
 	e.removeTailOffers((*tailOffer).isObsolete)
@@ -177,13 +210,17 @@ func (e *Engine) sendTailOffers(now time.Duration) {
 		if isDue {
 			offer.nextOfferTime = now + tailOfferInterval
 		}
+		var exclusive *peer
+		if isDue {
+			exclusive = offer.findExclusiveFollower(now)
+		}
 		for _, role := range remoteRoles {
 			p := offer.group.findFollowerPeer(role)
 			if p == nil {
 				continue
 			}
 			p.keepSessionsOpen(now)
-			if isDue {
+			if isDue && (exclusive == nil || p == exclusive || p.record.Region != exclusive.record.Region) {
 				tails[p.name] = append(tails[p.name], offer.encodeTail(p.receipt))
 			}
 		}
@@ -196,7 +233,16 @@ func (e *Engine) sendTailOffers(now time.Duration) {
 	}
 }
 
-func (e *Engine) applyTailReply(reply *wire.TailList) {
+func (e *Engine) applyTailReply(l *link, reply *wire.TailList) {
+	if reply.ReportNanoseconds != 0 && l == l.peer.leaseLink {
+		l.peer.applyEcho(time.Duration(reply.ReportNanoseconds))
+		return
+	}
+	for _, id := range reply.FetchingGroupIds {
+		if g := e.groups[store.GroupID(id)]; g != nil && l.peer == g.findFirstInSharedRegion() {
+			g.tail.secondOfferTime = e.getTime() + tailOfferInterval + tailReplyTimeout
+		}
+	}
 	for _, stored := range reply.Tails {
 		g, epoch := e.groups[store.GroupID(stored.GroupId)], store.Epoch(stored.Epoch)
 		if g == nil || g.getEpoch() != epoch {

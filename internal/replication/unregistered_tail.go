@@ -93,7 +93,7 @@ func (e *Engine) repeatUnregisteredOffers() {
 func (e *Engine) handleUnregisteredMessage(l *link, header *wire.PeerMessage) {
 	switch kind := header.Kind.(type) {
 	case *wire.PeerMessage_TailReply:
-		e.applyTailReply(kind.TailReply)
+		e.applyTailReply(l, kind.TailReply)
 	case *wire.PeerMessage_SourceRequest:
 		e.serveSource(l, kind.SourceRequest)
 	default:

@@ -1,15 +1,20 @@
 package transport
 
-import "time"
+import (
+	"net"
+	"slices"
+	"time"
 
-// clockOrigin makes a monotonic time fit in an atomic integer.
-var clockOrigin = time.Now()
+	"github.com/epochvol/epochvol/internal/network"
+)
 
-// HasReceivedWithin reports whether any byte has arrived within interval, even of an incomplete chunk.
-// It is false for a session within a region.
+// HasReceivedWithin reports whether any stripe's TCP has received a byte within interval. A reader
+// sees no byte of an incomplete TLS record, which can take longer than interval on a slow link.
 func (s *Session) HasReceivedWithin(interval time.Duration) bool {
-	lastReadTime := time.Duration(s.receiver.lastReadTime.Load())
-	return lastReadTime != 0 && time.Since(clockOrigin)-lastReadTime < interval
+	return slices.ContainsFunc(s.listConnections(), func(connection net.Conn) bool {
+		silence, err := network.GetReceiveSilence(connection)
+		return err == nil && silence < interval
+	})
 }
 
 // GetPartialBytes returns what has arrived of the messages that are not yet delivered.
@@ -24,4 +29,13 @@ func (s *Session) GetQueuedBytes() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.queue.queuedBytes
+}
+
+func (s *Session) listConnections() (connections []net.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, w := range s.writers {
+		connections = append(connections, w.connection)
+	}
+	return connections
 }

@@ -25,21 +25,28 @@ func TestPartialBytesCountEachChunkOnceUntilItsDelivery(t *testing.T) {
 	}
 }
 
-func TestIncompleteChunkCountsAsReceived(t *testing.T) {
-	s := &Session{receiver: receiver{handler: newEndpoint()}}
-	s.receiver.initializeReceiver(hello{isCrossRegion: true})
-	if s.HasReceivedWithin(time.Hour) {
-		t.Fatal("HasReceivedWithin is true before the first byte")
-	}
-	chunk := encodeChunk(chunkHeader{messageBytes: crossRegionChunkBytes}, make([]byte, crossRegionChunkBytes))
-	err := s.receiver.readChunks(bytes.NewReader(chunk[:len(chunk)/2]), &socketio.Handler{}, func(chunkHeader) {})
-	if !errors.Is(err, io.ErrUnexpectedEOF) {
-		t.Fatalf("readChunks returned %v, expected ErrUnexpectedEOF", err)
-	}
-	if !s.HasReceivedWithin(time.Hour) {
-		t.Error("HasReceivedWithin(1h) is false after half of a chunk")
-	}
-	if time.Sleep(2 * time.Millisecond); s.HasReceivedWithin(time.Millisecond) {
-		t.Error("HasReceivedWithin(1ms) is true 2 ms after the last byte")
+// TLS returns no byte of an incomplete record, which takes 250 ms at 64 KB/s.
+func TestIncompleteTLSRecordCountsAsReceived(t *testing.T) {
+	const idleTime = 200 * time.Millisecond
+	f := createFixture(t, fixtureOptions{usesTLS: true, isCrossRegion: true})
+	opened := f.openSession(1)
+	messages := sendRandomMessages(opened.Session, 1)
+	accepted := receiveValue(t, f.accepted)
+	expectMessages(t, accepted, messages)
+	waitUntil(t, "the session is idle", func() bool { return !accepted.HasReceivedWithin(idleTime) })
+	socket := socketio.GetSocket(opened.listConnections()[0])
+	startTime := time.Now()
+	_, err := socket.Write([]byte{23, 3, 3, 0x40, 0, 0}) // The header of a record of 16 KiB, and its first byte.
+	requireSuccess(t, err)
+	waitUntil(t, "the record's first byte counts", func() bool { return accepted.HasReceivedWithin(time.Since(startTime) + idleTime/4) })
+}
+
+func TestRoundTripIsThatOfTCP(t *testing.T) {
+	f := createFixture(t, fixtureOptions{isCrossRegion: true})
+	opened := f.openSession(1)
+	messages := sendRandomMessages(opened.Session, 1)
+	expectMessages(t, receiveValue(t, f.accepted), messages)
+	if roundTrip := opened.GetRoundTrip(); roundTrip <= 0 || roundTrip > testTimeout {
+		t.Errorf("roundTrip=%s, expected that of the loopback interface", roundTrip)
 	}
 }

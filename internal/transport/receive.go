@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 
 	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/socketio"
@@ -44,8 +43,6 @@ func allocateMessageBuffer(header chunkHeader) *pool.Buffer {
 type receiver struct {
 	handler    Handler
 	parameters hello
-	// lastReadTime is when any stripe between regions last returned a byte, relative to clockOrigin.
-	lastReadTime atomic.Int64
 
 	mutex             sync.Mutex
 	progress          sync.Cond

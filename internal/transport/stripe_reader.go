@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/socketio"
@@ -53,9 +52,6 @@ func (s *stripeReader) readAvailable() error {
 	for {
 		byteCount, err := io.ReadFull(s.input, s.missing)
 		s.missing = s.missing[byteCount:]
-		if byteCount > 0 && s.receiver.parameters.isCrossRegion {
-			s.receiver.lastReadTime.Store(int64(time.Since(clockOrigin)))
-		}
 		if err == nil {
 			err = s.decodeNext(s)
 		}

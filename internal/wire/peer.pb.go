@@ -420,10 +420,14 @@ func (*PeerMessage_TailReply) isPeerMessage_Kind() {}
 func (*PeerMessage_HeldReplies) isPeerMessage_Kind() {}
 
 type TailList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tails         []*GroupTail           `protobuf:"bytes,1,rep,name=tails,proto3" json:"tails,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Tails []*GroupTail           `protobuf:"bytes,1,rep,name=tails,proto3" json:"tails,omitempty"`
+	// In held_replies, a value other than 0 requests a tail_reply that returns it unchanged.
+	ReportNanoseconds int64 `protobuf:"varint,480,opt,name=report_nanoseconds,json=reportNanoseconds,proto3" json:"report_nanoseconds,omitempty"`
+	// In tail_reply, the groups whose offered tails the follower is fetching.
+	FetchingGroupIds []uint64 `protobuf:"fixed64,481,rep,packed,name=fetching_group_ids,json=fetchingGroupIds,proto3" json:"fetching_group_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TailList) Reset() {
@@ -459,6 +463,20 @@ func (*TailList) Descriptor() ([]byte, []int) {
 func (x *TailList) GetTails() []*GroupTail {
 	if x != nil {
 		return x.Tails
+	}
+	return nil
+}
+
+func (x *TailList) GetReportNanoseconds() int64 {
+	if x != nil {
+		return x.ReportNanoseconds
+	}
+	return 0
+}
+
+func (x *TailList) GetFetchingGroupIds() []uint64 {
+	if x != nil {
+		return x.FetchingGroupIds
 	}
 	return nil
 }
@@ -899,9 +917,11 @@ type LeaseGrant struct {
 	// On the grantor's monotonic clock.
 	GrantNanoseconds int64 `protobuf:"varint,6,opt,name=grant_nanoseconds,json=grantNanoseconds,proto3" json:"grant_nanoseconds,omitempty"`
 	// The grantor lacks a lease that it needs, so this grant does not show that it can serve.
-	LacksLease    bool `protobuf:"varint,7,opt,name=lacks_lease,json=lacksLease,proto3" json:"lacks_lease,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LacksLease bool `protobuf:"varint,7,opt,name=lacks_lease,json=lacksLease,proto3" json:"lacks_lease,omitempty"`
+	// How late the grantor's recent ticks have run, because its process or its machine was paused.
+	PauseNanoseconds int64 `protobuf:"varint,480,opt,name=pause_nanoseconds,json=pauseNanoseconds,proto3" json:"pause_nanoseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LeaseGrant) Reset() {
@@ -981,6 +1001,13 @@ func (x *LeaseGrant) GetLacksLease() bool {
 		return x.LacksLease
 	}
 	return false
+}
+
+func (x *LeaseGrant) GetPauseNanoseconds() int64 {
+	if x != nil {
+		return x.PauseNanoseconds
+	}
+	return 0
 }
 
 // The fork of an epoch, at one follower.
@@ -2870,9 +2897,11 @@ const file_peer_proto_rawDesc = "" +
 	"\fheld_replies\x18\xe0\x03 \x01(\v2\x17.epochvol.wire.TailListH\x00R\vheldReplies\x12\x19\n" +
 	"\bstore_id\x18\b \x01(\x06R\astoreId\x12%\n" +
 	"\x0estore_position\x18\t \x01(\x04R\rstorePositionB\x06\n" +
-	"\x04kind\":\n" +
+	"\x04kind\"\x99\x01\n" +
 	"\bTailList\x12.\n" +
-	"\x05tails\x18\x01 \x03(\v2\x18.epochvol.wire.GroupTailR\x05tails\"\xa9\x02\n" +
+	"\x05tails\x18\x01 \x03(\v2\x18.epochvol.wire.GroupTailR\x05tails\x12.\n" +
+	"\x12report_nanoseconds\x18\xe0\x03 \x01(\x03R\x11reportNanoseconds\x12-\n" +
+	"\x12fetching_group_ids\x18\xe1\x03 \x03(\x06R\x10fetchingGroupIds\"\xa9\x02\n" +
 	"\tGroupTail\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -2907,7 +2936,7 @@ const file_peer_proto_rawDesc = "" +
 	"\tGroupSeal\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x126\n" +
-	"\acatalog\x18\x03 \x01(\v2\x1c.epochvol.wire.ExportCatalogR\acatalog\"\xa5\x02\n" +
+	"\acatalog\x18\x03 \x01(\v2\x1c.epochvol.wire.ExportCatalogR\acatalog\"\xd3\x02\n" +
 	"\n" +
 	"LeaseGrant\x12)\n" +
 	"\x10send_nanoseconds\x18\x01 \x01(\x03R\x0fsendNanoseconds\x12\x19\n" +
@@ -2918,7 +2947,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x05space\x18\x05 \x01(\v2\x1c.epochvol.wire.FollowerSpaceR\x05space\x12+\n" +
 	"\x11grant_nanoseconds\x18\x06 \x01(\x03R\x10grantNanoseconds\x12\x1f\n" +
 	"\vlacks_lease\x18\a \x01(\bR\n" +
-	"lacksLease\"e\n" +
+	"lacksLease\x12,\n" +
+	"\x11pause_nanoseconds\x18\xe0\x03 \x01(\x03R\x10pauseNanoseconds\"e\n" +
 	"\tGroupFork\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +

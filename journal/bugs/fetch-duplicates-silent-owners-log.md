@@ -10,6 +10,6 @@ The simulation had no stripes, so the same load took at most 3.5 s there. The nu
 
 **Fix.** The follower asks the session whether any byte has arrived. A seal waits up to 1.25 s while a suspected owner's log is arriving. In the same trace, the standbys then sent no read, and had every answered write 3.9 s after the fall.
 
-**Test.** `TestFollowerFetchesNoTailWhileASilentOwnersStripesDeliverIt` fails without either part of the fix. `TestIncompleteChunkCountsAsReceived` covers the transport.
+**Test.** `TestFollowerFetchesNoTailWhileASilentOwnersStripesDeliverIt` fails without either part of the fix. `TestIncompleteTLSRecordCountsAsReceived` covers the transport.
 
 **Cost.** The takeover from a paused owner on a slow link can start 1.25 s later. Each read of a stripe between regions reads the clock, which was not measured.

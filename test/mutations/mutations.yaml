@@ -436,8 +436,8 @@
   test: TestSeeds
   edits:
     - file: internal/replication/owner.go
-      old: "if !o.isWithinLossWindow(sequence, now) ||"
-      new: "if false ||"
+      old: "isPermitted := o.isWithinLossWindow(sequence, now)"
+      new: "isPermitted := true"
 - name: no-lag-limit
   rule: A group acknowledges nothing at a lag of 1 s
   test: TestSeeds
@@ -5047,6 +5047,34 @@
     - file: internal/replication/flow/guarantee.go
       old: "case l.isSaturated() && l.region"
       new: "case false && l.region"
+- name: reply-precedes-report
+  rule: A write that was reported as held is answered only after the mirror has a later report
+  test: TestLossWindowHoldsIfTheOwnerCrashesBeforeItsReportArrives
+  edits:
+    - file: internal/replication/owner.go
+      old: "isPermitted && o.mustAwaitEcho(sequence)"
+      new: "false"
+- name: reply-precedes-horizon-of-large-write
+  rule: A write after a large one is answered only after the mirror knows of that one's confirmation
+  test: TestWitnessGetsTheWritesAfterALargeWriteOfAFailedStandby
+  edits:
+    - file: internal/replication/tail_offer.go
+      old: "large <= held.Start"
+      new: "false"
+- name: both-followers-fetch-a-tail
+  rule: Only one follower of a region fetches a tail
+  test: TestLossWindowHoldsIfBothFollowersShareALink
+  edits:
+    - file: internal/replication/tail_offer.go
+      old: "first == nil || !first"
+      new: "true || !first"
+- name: second-follower-gets-no-offer
+  rule: The second follower of a region gets the offer unless the first reports its fetch
+  test: TestLossWindowHoldsIfBothFollowersShareALink
+  edits:
+    - file: internal/replication/tail_offer.go
+      old: " || !first.isReachable(now) || now >= tail.secondOfferTime"
+      new: ""
 - name: window-ignores-late-follower
   rule: A link's window covers the delay of a late follower
   package: ./internal/replication/flow

@@ -26,15 +26,16 @@ func (e *endpoint) GetRoundTrip() time.Duration {
 
 // requireCarriedLoad offers bytesPerSecond in writes of 32 KiB, with at most 32 pending on a connection.
 // After a warm-up, it requires that 99% of the writes are submitted.
-func (c *scenario) requireCarriedLoad(t *testing.T, connections []*connection, bytesPerSecond int) {
+func (c *scenario) requireCarriedLoad(t *testing.T, connections []*connection, bytesPerSecond int) (meanPendingCount int) {
 	const writeBytes, warmUpTime, measuredTime = 32 << 10, 7 * time.Second, 3 * time.Second
 	interval := writeBytes * time.Second / time.Duration(bytesPerSecond)
-	var offeredCount, submittedCount int
+	var offeredCount, submittedCount, pendingSum int
 	startTime := c.now
 	for index := 0; c.now < startTime+warmUpTime+measuredTime; index++ {
 		writing, isMeasured := connections[index%len(connections)], c.now >= startTime+warmUpTime
 		if isMeasured {
 			offeredCount++
+			pendingSum += writing.pendingCount
 		}
 		if writing.pendingCount < 32 {
 			c.submitRequest(writing, nbd.Request{Command: nbd.CommandWrite, Length: writeBytes})
@@ -44,10 +45,11 @@ func (c *scenario) requireCarriedLoad(t *testing.T, connections []*connection, b
 		}
 		c.task.SleepFor(interval)
 	}
-	t.Logf("submittedCount=%d offeredCount=%d", submittedCount, offeredCount)
+	t.Logf("submittedCount=%d offeredCount=%d meanPendingCount=%d", submittedCount, offeredCount, pendingSum/offeredCount)
 	if 100*submittedCount < 99*offeredCount {
 		c.reportFailure("the volumes carried %d of %d writes, expected 99%%", submittedCount, offeredCount)
 	}
+	return pendingSum / offeredCount
 }
 
 // lateFollowerFaults make a node confirm each batch up to delay late.
@@ -102,6 +104,22 @@ func TestLinksCarryTheLoadToLateFollowers(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+// The witness confirms the writes, and the standby must still keep up.
+func TestTimelyWitnessHidesALateStandby(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"process", "disk"} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 1, time.Minute, func(c *scenario) {
+				connections := c.prepareLateFollowers(0)
+				lateFollowerFaults[name](c, c.standby, 400*time.Millisecond)
+				if pendingCount := c.requireCarriedLoad(t, connections, delayedLoadBytesPerSecond); pendingCount > 2 {
+					c.reportFailure("a connection had a mean of %d pending writes, expected early replies", pendingCount)
+				}
+			})
+		})
 	}
 }
 

@@ -152,8 +152,8 @@ func (e *endpoint) SendMessage(vector *pool.Vector) {
 
 func (e *endpoint) AddStripe() { e.hasAddedStripe, e.remote.hasAddedStripe = true, true }
 
-// IsCongested is false, since a simulated link has no TCP that could report progress.
-func (*endpoint) IsCongested(time.Duration) bool { return false }
+// IsCongested is true only for reordered log, since a simulated link has no TCP that could report progress.
+func (e *endpoint) IsCongested(time.Duration) bool { return e.isReordering() }
 
 func (*endpoint) SetPathCongested(bool) {}
 

@@ -36,9 +36,11 @@ func TestFollowerFetchesNoTailWhileASilentOwnersStripesDeliverIt(t *testing.T) {
 		mirror, startTime := c.findFollower(wire.Role_ROLE_MIRROR), c.now
 		c.network.isLogReordered = true
 		ownerInterruptions["pause"](c)
-		for ; hasDataInFlight(c.owner, c.standby, replication.LaneLog); c.task.SleepFor(10 * time.Millisecond) {
-			if hasDataInFlight(mirror, c.standby, replication.LaneBulk) {
-				c.reportFailure("the standby fetches from the mirror %s after the pause, while the owner's log is arriving", c.now-startTime)
+		isReceivingLog := func(n *node) bool { return hasDataInFlight(c.owner, n, replication.LaneLog) }
+		isFetchingToo := func(n *node) bool { return isReceivingLog(n) && hasDataInFlight(mirror, n, replication.LaneBulk) }
+		for standbys := c.listNodesOfRegion(north); slices.ContainsFunc(standbys, isReceivingLog); c.task.SleepFor(10 * time.Millisecond) {
+			if slices.ContainsFunc(standbys, isFetchingToo) {
+				c.reportFailure("a standby fetches from the mirror %s after the pause, while the owner's log is arriving", c.now-startTime)
 			}
 		}
 		if duration := c.now - startTime; duration < time.Second {

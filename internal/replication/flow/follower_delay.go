@@ -47,7 +47,7 @@ func (l *Link) RecordHoldTime(holdTime time.Duration) { l.holdTime += (holdTime 
 // LeaseDelay is what a lease has taken beyond the round trip of the route.
 type LeaseDelay struct {
 	Total time.Duration
-	// InProcesses is the part that TCP's round trip does not include.
+	// InProcesses is the part that TCP's round trip does not include, or a longer pause that either process has measured.
 	InProcesses time.Duration
 }
 

@@ -122,6 +122,11 @@ func (g *Group) StartTailFetch(node string, tail *wire.GroupTail, receiver TailR
 	source.recoveryFetches.addJob(job)
 }
 
+// HasTailFetchFailed reports whether a fetch has failed since the last call of StartTailFetch.
+func (g *Group) HasTailFetchFailed() bool {
+	return slices.ContainsFunc(g.tail.jobs, func(job *fetchJob) bool { return job.err != nil })
+}
+
 // needsReplacement reports whether another sender should deliver the source's tails. Both would then share the link.
 func (c *Source) needsReplacement(now time.Duration) bool {
 	return c.isStalled(now) && c.peer.IsUnreachable(now) || c.getStallTime(now) > maxTailStallTime

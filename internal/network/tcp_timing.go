@@ -14,3 +14,12 @@ func GetRoundTrip(connection net.Conn) (time.Duration, error) {
 	}
 	return time.Duration(info.Rtt) * time.Microsecond, nil
 }
+
+// GetReceiveSilence returns the time since TCP has last received data, in steps of the kernel's tick.
+func GetReceiveSilence(connection net.Conn) (time.Duration, error) {
+	info, err := getTCPInfo(connection)
+	if err != nil {
+		return 0, err
+	}
+	return time.Duration(info.Last_data_recv) * time.Millisecond, nil
+}
