@@ -21,27 +21,39 @@ const (
 
 // mirrorActivity limits the rate at which a peer's position is saved.
 type mirrorActivity struct {
-	savedStoreID, savedPosition uint64
-	nextSaveTime                time.Duration
+	// These are the highest position that was heard of the peer's store, and the process that sent it.
+	storeID, position, incarnation uint64
+	isUnsaved                      bool
+	nextSaveTime                   time.Duration
 }
 
-// savePosition stores the last position that was heard of the peer. No reply waits for that. It follows each
-// lease request and log batch, and each tick saves what the interval or a stalled disk has held back.
+// notePosition stores the position in the header of a lease request or a log batch. Those arrive on
+// the sessions that the peer has opened, and only such a session names its incarnation.
+func (p *peer) notePosition(incarnation uint64, header *wire.PeerMessage) {
+	heard := &p.mirrorActivity
+	if header.StoreId != heard.storeID || header.StorePosition > heard.position {
+		heard.storeID, heard.position, heard.incarnation, heard.isUnsaved = header.StoreId, header.StorePosition, incarnation, true
+	}
+	p.savePosition()
+}
+
+// savePosition also runs in each tick, since a failed peer sends no message after a position that the
+// interval or a stalled disk has held back. No reply waits for the commit.
 func (p *peer) savePosition() {
-	e, saved := p.engine, &p.mirrorActivity
-	if p.storeID == saved.savedStoreID && p.storePosition <= saved.savedPosition {
+	e, heard := p.engine, &p.mirrorActivity
+	if !heard.isUnsaved {
 		return
 	}
 	now, interval := e.getTime(), positionSaveInterval
-	if now < saved.nextSaveTime || e.isDiskStalled(now) {
+	if now < heard.nextSaveTime || e.isDiskStalled(now) {
 		return
 	}
 	if p.isRemote() {
 		interval = remotePositionSaveInterval
 	}
-	*saved = mirrorActivity{p.storeID, p.storePosition, now + interval}
+	heard.isUnsaved, heard.nextSaveTime = false, now+interval
 	positions := replaceOwnerPosition(e.identity.OwnerPositions, &wire.OwnerPosition{
-		Node: p.name, Incarnation: p.positionIncarnation, StoreId: p.storeID, Position: p.storePosition,
+		Node: p.name, Incarnation: heard.incarnation, StoreId: heard.storeID, Position: heard.position,
 	})
 	e.identity.OwnerPositions = slices.DeleteFunc(positions, func(position *wire.OwnerPosition) bool {
 		return position.Node != e.options.NodeName && e.peers[position.Node] == nil // It was removed.

@@ -22,8 +22,7 @@ type peer struct {
 	// unconfirmedBytes is the unconfirmed log of all groups of which the peer is a remote follower.
 	unconfirmedBytes uint64
 	// storePosition is the highest that the peer has sent for storeID. It exposes a later restore of the peer's disk.
-	// positionIncarnation is the process that sent it.
-	storeID, storePosition, positionIncarnation uint64
+	storeID, storePosition uint64
 
 	// Until keepSessionsDeadline, the lease session and the log session stay open without a stream.
 	keepSessionsDeadline time.Duration
@@ -216,12 +215,12 @@ func (e *Engine) HandleMessage(session Session, message *Message) {
 	if header := message.header; l.isSourceUnregistered || l.lane == LaneBulk && header.GetTailOffer() != nil {
 		l.isSourceUnregistered = true // Its store ID may be outdated, and must not replace the known position.
 	} else if header.StoreId != p.storeID || header.StorePosition > p.storePosition {
-		p.storeID, p.storePosition, p.positionIncarnation = header.StoreId, header.StorePosition, l.incarnation
+		p.storeID, p.storePosition = header.StoreId, header.StorePosition
 	}
 	switch kind := message.header.Kind.(type) {
 	case *wire.PeerMessage_LeaseRequest:
 		p.grantLease(l, kind.LeaseRequest)
-		p.savePosition()
+		p.notePosition(l.incarnation, message.header)
 	case *wire.PeerMessage_LeaseGrant:
 		l.hasGrant = true
 		p.applyGrant(kind.LeaseGrant)

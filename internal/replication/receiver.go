@@ -102,7 +102,7 @@ func (r *receiver) applyHeldBatches() {
 		// A batch's weight differs from the size of its message, so the saving is proportional.
 		r.savedBytes += (logBatch.SentBytes - r.appliedBytes) * uint64(message.SavedBytes) / uint64(len(message.buffer.Data))
 		r.appliedBytes, r.appliedArrivalTime = logBatch.SentBytes, message.arrivalTime
-		r.link.peer.savePosition()
+		r.link.peer.notePosition(r.link.incarnation, message.header)
 		messages.ReleaseObject(message)
 		r.scheduleReply()
 	}

@@ -6,7 +6,9 @@
 
 **Cause.** A position was saved only on a lease request or a log batch, and skipped within 150 ms of the last save or while the disk stalled. The next message made up for that, but a failed peer sends none.
 
-**Fix.** Each tick saves a position that is heard and not saved, from any kind of message.
+**Fix.** Each tick saves a position that is heard and not saved.
+
+**What went wrong.** The first version took the position from any message. A reply on a session that this node has opened names no incarnation, so its position was saved under incarnation 0, and proved nothing. `TestRestoreIsReportedWhenItsEvidenceReturnsLate` then failed in 4 of 24 seeds.
 
 **Cost.** The least time between two saves is unchanged. The additional commits were not measured.
 

@@ -47,7 +47,7 @@ func TestLastHeardPositionSurvivesTheObserversRestart(t *testing.T) {
 		c.task.SleepFor(5 * time.Second)
 		positions := c.standby.instance.getIdentity().OwnerPositions
 		if !slices.ContainsFunc(positions, func(saved *wire.OwnerPosition) bool {
-			return saved.Node == c.owner.name && saved.Position >= heardPosition
+			return saved.Node == c.owner.name && saved.Incarnation == 1 && saved.Position >= heardPosition
 		}) {
 			c.reportFailure("the standby has saved %v, expected position %d of %s", positions, heardPosition, c.owner.name)
 		}

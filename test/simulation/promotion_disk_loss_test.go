@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/vfs"
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
 // loseDiskAfterRecovery kills the owner while only its mirror has an unanswered write. The next owner
@@ -52,6 +53,10 @@ func TestDiskLossAfterFailoverThroughMirrorNeedsNoForce(t *testing.T) {
 // The mirror loses power before it has read the record of the new epoch.
 func TestMirrorCrashAndDiskLossAfterFailoverNeedNoForce(t *testing.T) {
 	runScenario(t, 2, time.Minute, func(c *scenario) {
+		c.network.isCallLost = func(to *node, _ *wire.NodeRequest) bool {
+			isEpochCommitted := c.group.record.Epoch > 1
+			return isEpochCommitted && to.region == east
+		}
 		c.recoverUnansweredWrite(1)
 		mirror := c.findNode(c.group.record.FindReport(2).OldMirror.Node)
 		if epoch := mirror.instance.getReplica(c.group).Record.Epoch; epoch != 1 {
@@ -59,6 +64,7 @@ func TestMirrorCrashAndDiskLossAfterFailoverNeedNoForce(t *testing.T) {
 		}
 		mirror.cutPower()
 		c.beginOutage(mirror, 0)
+		c.network.isCallLost = nil
 		c.loseOwnerDisk()
 		c.waitUntilRepaired()
 	})
