@@ -20,7 +20,7 @@ func TestFastWriterGetsTheSpaceOfAWitnessCopy(t *testing.T) {
 			Region: regionNames[c.witness.region], StandbyRegion: regionNames[north],
 		})
 		c.applyToVolumes(c.group, nbd.CommandWrite, copiedVolumes)
-		c.fillNodeUntil(c.witness, 80)
+		c.fillNodeExactly(c.witness, 80) // The other filler would take the space that the eviction frees.
 		c.requireWitnessCopy()
 
 		for _, volume := range g.record.Volumes {
