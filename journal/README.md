@@ -64,6 +64,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Work that still grew with the index](index-sized-work.md)
 - [Garbage collection and checkpoints](garbage-collection.md)
 - [Overlapped collection, and the last costs that grew with the index](overlapped-collection.md)
+- [Garbage collection in a burst](collector-burst.md)
 - [Descriptors and the number of segments](segment-descriptors.md)
 - [A failed read is not corruption](read-errors.md)
 - [Scrubs and verifications of large stores](scrub-and-verification.md)

@@ -43,8 +43,7 @@ Real nodes on the same 4 cores, with a store of 2 GiB on a real disk, and the qu
 | Random writes, `local slow --disk-iops 8000` | 12,166; 12,294; 12,785 | 13,528; 13,004; 13,214 |
 | Database mix, `--disk-factor 3` | 29,639; 32,264; 25,198 | 35,134; 26,459; 30,608 |
 
-The second row shows no gain beyond its noise. In the first, a window inherits the previous one's loan, which favours "on" by up to 2,300 blocks/s, so it proves no gain either.
-Both verified that the paced nodes keep their rate.
+The windows took 7 and 9 s. The second row shows no gain beyond its noise, and the loan of 64 MiB alone could explain the first.
 
 ## The loan and the pace
 A store of 12 GiB keeps about 1 GiB free or empty, and needs only a third of that for checkpoints and relocations. A burst may now borrow the restart reserve

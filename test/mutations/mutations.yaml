@@ -2631,6 +2631,14 @@
     - file: internal/store/relocation_install.go
       old: "destination != index.DiscardLocation || isOverwritten(found)"
       new: "true"
+- name: planned-victim-keeps-exhaustion
+  rule: A store whose collection has a victim is not exhausted
+  package: ./internal/store
+  test: TestPlannedVictimEndsExhaustion
+  edits:
+    - file: internal/store/collection_queue.go
+      old: " || s.space.isCollectionBlocked.Load()"
+      new: ""
 - name: planned-target-is-unreserved
   rule: A target in the queue of collection becomes no victim, and no second target
   package: ./internal/store
