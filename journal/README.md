@@ -113,6 +113,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Where the write path's time goes](throughput.md)
 - [CPU time for a block](cpu.md)
 - [The store's CPU time and its collector under the real-size condition](store-processor-time.md)
+- [The store's copies and disk requests on a real node](store-requests.md)
 - [Reads outside the engine](read-workers.md)
 - [One run-to-completion loop, and commits from it](event-loop.md)
 - [The engine's cost for each block, and its long steps](engine-steps.md)
