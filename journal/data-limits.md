@@ -35,4 +35,4 @@ A standby that differs from its owner passes all of its own checksums, or a read
 
 [Two histories](bugs/unrecognized-restore.md#what-nothing-can-recognize) show that no rule recognizes a snapshot whose later states no other node has heard. A node that has heard one and loses power before its next commit leaves the same disks, so the argument covers it too. The only remedy is to commit each heard position before the peer may acknowledge the write, which is a synchronous commit on a second node for each reply.
 
-A node that shares no group with the restored owner's volume is not awaited. It could know at most one heartbeat more than the volume's own followers, and an acknowledged write is on its mirror or a remote follower in any case.
+A node that shares no group with the restored one is not awaited beyond [a new controller's first poll](bugs/last-heard-position-not-saved.md#a-former-follower). If such a node has the only evidence and is unreachable then, the restore goes unnoticed.

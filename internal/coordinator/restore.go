@@ -52,6 +52,9 @@ func (n *node) isRestored() bool {
 // position that it heard of n. It requests those reports. A node that does not answer is not awaited beyond replyTimeout.
 func (c *Coordinator) isAwaitingPeers(n *node) (isAwaiting bool) {
 	now := c.getTime()
+	// A former follower may have the only evidence, and a new controller has yet to ask it.
+	isAwaiting = now-c.observationStart < replyTimeout &&
+		slices.ContainsFunc(c.nodeList, func(peer *node) bool { return !peer.wasPolled })
 	var names []string
 	for _, g := range n.groups {
 		names = append(names, g.record.ListNodes()...)

@@ -13,3 +13,7 @@
 **Cost.** The least time between two saves is unchanged. The additional commits were not measured.
 
 **Test.** `TestLastHeardPositionSurvivesTheObserversRestart`.
+
+## A former follower
+
+`TestUnsavedPeerPositionShowsRestoreOfOwner` lost a write silently in 4 of 40 seeds. The witness with the evidence had left the record because of its stalled disk, and a new controller registered the restored owner before it had polled that node. A registration now waits for the controller's first poll of every node, for at most 3 s after an election. The test then passed 120 of 120 seeds.

@@ -212,11 +212,14 @@ func TestTimeBoundsAreTightForEachVolume(t *testing.T) {
 // No other region hears of either.
 func (c *scenario) restoreOwnerBehindPartition() {
 	c.isolateRegion(east, untilEnd)
+	// A controller in east could still record the owner's later position, and so recognize the restore.
+	c.network.isCallLost = func(to *node, _ *wire.NodeRequest) bool { return to.region == east }
 	c.writeBlocks(2)
 	backup := c.owner.disk.Clone()
 	c.writeBlocks(3)
 	c.task.SleepFor(time.Second)
 	c.failHomeRegion()
+	c.network.isCallLost = nil
 	c.requireLostWriteCount(1, 2)
 	c.restoreBackup(c.owner, backup)
 	for _, n := range c.nodes[c.nodesPerRegion:] {

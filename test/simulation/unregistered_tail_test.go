@@ -18,6 +18,7 @@ func TestRestoredOwnerSuppliesItsPrefixWithoutAController(t *testing.T) {
 		write := c.writeUnconfirmed(nil)
 		backup := c.owner.disk.Clone()
 		c.writeBlocks(3)
+		c.task.SleepFor(leaseRoundTime) // No rule recognizes a restore before another node has heard a later state.
 		c.restoreBackup(c.owner, backup)
 		c.requireWriteSurvives(write)
 		if fork := c.group.record.GetFork(); fork != write.sequence {
