@@ -19,4 +19,5 @@ After 3 minutes it makes the host end each device that has had no reply for that
 
 **Cost.** One more unit. The stop of the machine's nodes begins up to 0.5 s later.
 
-**Test.** `TestShutdownOutlastsStoppedHostAndStalledDevice`, with a timeout of 5 s.
+**Test.** `TestShutdownOutlastsStoppedHostAndStalledDevice`, with a timeout of 5 s. Without the unit, its first reboot does not end.
+With the real `crypttab` entry and the default timeout, the shutdown took 189 s.
