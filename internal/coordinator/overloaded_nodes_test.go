@@ -50,6 +50,22 @@ func (m *fleetModel) runSaturated(n *modelNode, maxVolumeCount int, readBytesPer
 	}
 }
 
+func TestGroupThatIsDeletedBeforeItsHandoverIsNotSelected(t *testing.T) {
+	t.Parallel()
+	m, nodes := createBusyFleet(t)
+	c := m.coordinator
+	m.runReads(m.listOwnedVolumes(nodes[0]), 2<<20, 5*time.Second)
+	if !c.fleet.RelieveOverload(nodes[0].name, m.now, placementObserver{coordinator: c, now: m.now}) {
+		t.Fatal("the node sheds nothing, expected its excess")
+	}
+	for id := range c.nodes[nodes[0].name].ownedGroups {
+		c.fleet.DeleteGroup(id)
+	}
+	if selected := c.selectHotGroups(m.now); len(selected) > 0 {
+		t.Errorf("%d deleted groups are selected, expected 0", len(selected))
+	}
+}
+
 func TestNodeSaturatedByABurstShedsOnlyItsExcess(t *testing.T) {
 	t.Parallel()
 	m, nodes := createBusyFleet(t)

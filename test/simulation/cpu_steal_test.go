@@ -61,7 +61,7 @@ func TestStandbyWithStealDelaysNoSynchronousCommit(t *testing.T) {
 func TestStealEmptiesOnlyOneNodeOfARegion(t *testing.T) {
 	runScenario(t, 4, 5*time.Second, func(c *scenario) {
 		c.cluster.Timeouts.RebuildDelay = 2 * time.Minute // The final check requires the return.
-		c.stallOwnersDiskOnce(20 * time.Second) // The next probation lasts for a minute.
+		c.stallOwnersDiskOnce(20 * time.Second)           // The next probation lasts for a minute.
 		c.connectToOwner()
 		c.addSteal(c.owner)
 		if c.measureCommits(maxSlowNodeTime); c.isOwnedBy(c.owner) {

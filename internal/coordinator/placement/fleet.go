@@ -136,6 +136,7 @@ func (f *Fleet) DeleteGroup(id uint64) {
 	g := f.groups[id]
 	f.indexGroup(g, g.load.negateLoad())
 	delete(f.groups, id)
+	delete(f.hotNodes.selected, id)
 }
 
 // ApplyMeasurement updates the load of the group with id, and of its nodes.

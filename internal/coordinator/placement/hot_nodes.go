@@ -120,11 +120,16 @@ func (s *workSearch) relieveHotNode(n *candidate) {
 // getBalanceLimit returns the most work that mirror may have after it has taken groups of n only
 // for the balance. An overloaded node carries less than it is offered, so its work alone suggests room.
 func (s *workSearch) getBalanceLimit(n, mirror *candidate, maxLoadShare float64) float64 {
-	isStillSlower := mirror.hasShed && mirror.meanDelay > s.usualMeanDelay
+	isStillSlower := s.isUnderused(mirror) && mirror.meanDelay > s.usualMeanDelay
 	if isStillSlower || health.IsDelayLonger(mirror.Delay, min(n.Delay, s.usualDelay)) {
 		return 0
 	}
 	return s.shares[mirror] * min(maxLoadShare, mirror.getMaxLoadShare(s.now))
+}
+
+// isUnderused reports whether n has shed load, and still has clearly less than its share.
+func (s *workSearch) isUnderused(n *candidate) bool {
+	return n.hasShed && s.work[n] < min(s.shares[n]/hotFactor, s.shares[n]-minExcessWork/2)
 }
 
 // refillRecoveredNodes gives one step of work back to the nodes that have shed much of theirs. That
@@ -132,7 +137,7 @@ func (s *workSearch) getBalanceLimit(n, mirror *candidate, maxLoadShare float64)
 func (s *workSearch) refillRecoveredNodes() {
 	maxLoadShares := map[*candidate]float64{}
 	for _, n := range s.nodes {
-		if n.hasShed && s.work[n] < min(s.shares[n]/hotFactor, s.shares[n]-minExcessWork/2) {
+		if s.isUnderused(n) {
 			maxLoadShares[n] = s.work[n]/s.shares[n] + refillShare
 		}
 	}
