@@ -11,4 +11,4 @@
   - An idle node repeats a late probe, and its samples count for a quarter. The cause of the late probes is unknown, so the repetition is a guess: that they were the first operation after a pause.
 - **Not done:** no verdict at all without load. The first client of a failed disk would then wait for 5 s that the probes could have saved.
 - **Cost:** a node that is slow only under load takes its groups back twice, and delays them for 5 s each time. A disk that is 3 to 6 times slower loses its last group after about 12 s instead of 6, and its mirrors after 15 s. An idle slow disk is found after 20 s.
-- **Tests:** `TestVolumeReturnsSoonAfterShortDiskStall`, `TestMildStallMovesOnlyAPartOfTheGroups`, `TestOnlyASevereFaultEmptiesASecondNodeDuringAProbation`, `TestIdleDiskIsSlowOnlyAfterALongSeriesOfProbes`.
+- **Tests:** `TestVolumeReturnsSoonAfterShortDiskStall`, `TestMildStallMovesOnlyAPartOfTheGroups`, `TestOnlyASevereFaultEmptiesASecondNodeDuringAProbation`, `TestIdleDiskIsSlowOnlyAfterALongSeriesOfProbes`, `TestIdleNodeRepeatsALateProbe`.
