@@ -44,6 +44,8 @@ Real nodes on the same 4 cores, with a store of 2 GiB on a real disk, and the qu
 | Database mix, `--disk-factor 3` | 29,639; 32,264; 25,198 | 35,134; 26,459; 30,608 |
 
 The windows took 7 and 9 s. The second row shows no gain beyond its noise, and the loan of 64 MiB alone could explain the first.
+Windows of 14 s after a warmup of 8 s exclude the loan. The random writes then reached 12,817 and 12,812 blocks/s instead of 12,066 and 11,877,
+and their p99 at a depth of 32 was 259 and 264 ms instead of 424 and 424.
 
 ## The loan and the pace
 A store of 12 GiB keeps about 1 GiB free or empty, and needs only a third of that for checkpoints and relocations. A burst may now borrow the restart reserve
