@@ -112,6 +112,7 @@ func TestUnsavedPeerPositionShowsRestoreOfOwner(t *testing.T) {
 		c.task.SleepFor(time.Second) // The last messages of the old process arrive during the stall.
 		c.witness.instance.diskStallCount--
 		c.resumeQuorum()
+		c.pauseProcess(c.witness.instance.process, time.Second) // The owner answers the new controller first.
 		c.waitUntilEpoch(2)
 		c.requireLostWriteCount(1, 2)
 	})
