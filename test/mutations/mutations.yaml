@@ -1692,6 +1692,13 @@
     - file: internal/coordinator/poll.go
       old: "\t\tother.noteStorePosition(contact.StoreId, contact.StorePosition)\n"
       new: ""
+- name: registration-precedes-first-polls
+  rule: A new controller polls every node before it registers a restarted one
+  test: TestUnsavedPeerPositionShowsRestoreOfOwner
+  edits:
+    - file: internal/coordinator/restore.go
+      old: "return !peer.wasPolled"
+      new: "return false"
 - name: position-not-from-seal
   rule: The position of a seal counts against a starting store
   test: TestWitnessRestoredToBeforeItsSealGrantsNoLease
