@@ -3,7 +3,7 @@
 ## Problem
 A node of the fleet spends 86 µs on a block in the burst, and the target is 60. Its disk performs 11,000 to 15,000 requests/s, and the machines with slow disks throttle their writers.
 
-**The changes below save about 4% of a node's CPU time and a tenth of its disk requests. They do not reach the target.**
+**The changes below remove work of about 4% of a node's CPU time, and a tenth of its disk requests. On saturated cores, the node's total fell by only 1 to 2%. They do not reach the target.**
 
 ## Method
 Two nodes with TLS ran the database mix with a skew of 0.5 and a depth of 32, on three cores of a busy Intel Xeon virtual machine, which the generators shared.
@@ -33,17 +33,19 @@ No function of the index has more than 0.7%. The floor is the kernel's requests 
 **A. Gathered writes.** A write takes a vector, so the disk reads each block from the record's or the relocation's own buffer.
 That needs aligned blocks. A received message therefore ends at a page boundary, and a sender divides a record only between blocks. The log still copies a record that is not aligned, such as one from an older sender.
 
-| Samples in 30 s of each variant | With the copies | Gathered |
-|---|---|---|
-| Commits | 2,736 | 1,624 |
-| Writes of relocated blocks | 2,627 | 2,033 |
-| The whole store | 16,824 | 15,133 |
-| The whole node | 46,834 | 45,846 |
+In the second run the node owned all 45 volumes.
 
-The store's saving is 3.6% of the node, and the node's total fell by 2.1%. An earlier run at 20,000 blocks/s measured only the total, and gave 0.7% ± 1.2.
+| Samples in 30 s of each variant, two runs | With the copies | Gathered |
+|---|---|---|
+| Commits | 2,736; 2,892 | 1,624; 1,469 |
+| Writes of relocated blocks | 2,627; 2,669 | 2,033; 1,893 |
+| The whole store | 16,824; 21,791 | 15,133; 19,942 |
+| The whole node | 46,834; 69,491 | 45,846; 69,092 |
+
+The store's saving is 3.6 and 2.7% of the node, and the node's total fell by 2.1 and 0.6%. An earlier run at 20,000 blocks/s measured only the total, and gave 0.7% ± 1.2.
 On saturated cores, saved time presumably becomes smaller batches. The kernel takes back a quarter of the gain, since it pins more regions.
 
-**B. Fewer reads.** The switch covered three changes. Together they saved 3% of the store's samples, which is 0.6% of the node's. The counts are from one run of each version.
+**B. Fewer reads.** The switch covered three changes. Together they saved 1.6% of the store's samples and 1.0% of the node's. The earlier run's total gave no gain. The counts are from one run of each version.
 
 | Change | Requests/s before | After |
 |---|---|---|
@@ -82,7 +84,7 @@ A relocated block takes a quarter of the reads, and 17% more bytes. **The CPU ti
 | Profile-guided optimization, from six of the fleet's nodes in the burst | Go code took 1.0, 2.5 and 5.8% less time relative to the kernel and assembly, in three alternating pairs. Go code is 45% of a node, so that is about 1.4%. A build without a cache took 3 CPU-minutes, which each variant in CI would pay. Dropped |
 | Encoding an integer as one word, without branches | A slot table took 200 µs instead of 137. **Wrong guess: that mispredicted branches dominate.** Most of its integers have one byte |
 | A binary search of the buffers without branches | 8.4% of `BenchmarkPageWrites`, against 5.2% for all uses of `sort.Search` |
-| Prefetching the records of a commit, and the records and root buffers of a chunk of insertions | Those functions fell from 785 samples to 731, of 50,000. Dropped |
+| Prefetching the records of a commit, and the records and root buffers of a chunk of insertions | Those functions fell from 785 samples to 731, of about 10,500 in the store. An unrelated fault stopped that load for a third of the time. Dropped |
 
 ## What stands in the way
 - Half of the store's time is in the kernel and in checksums, and follows the number of requests and of relocated blocks.

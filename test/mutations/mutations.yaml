@@ -983,6 +983,22 @@
     - file: internal/store/index/tree.go
       old: "newer <= nextPin"
       new: "nextPin > 0"
+- name: older-buffered-write-hides-leaf
+  rule: A lookup omits a leaf only for buffered writes that are newer than the leaf
+  package: ./internal/store/index
+  test: TestLookupReadsLeafUnlessBuffersHaveItsResult
+  edits:
+    - file: internal/store/index/node.go
+      old: " && buffered.sequence > sequences.start"
+      new: ""
+- name: invisible-buffered-write-hides-leaf
+  rule: A lookup omits a leaf only for buffered writes that the reader can see
+  package: ./internal/store/index
+  test: TestLookupReadsLeafUnlessBuffersHaveItsResult
+  edits:
+    - file: internal/store/index/node.go
+      old: " && buffered.sequence <= sequences.end"
+      new: ""
 - name: region-ignores-snapshots
   rule: A region waits for a comparison of its standbys' snapshots
   test: TestRegionWaitsForStandbyWithDivergentSnapshot

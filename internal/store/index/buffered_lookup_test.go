@@ -8,10 +8,10 @@ import (
 
 func TestLookupReadsLeafUnlessBuffersHaveItsResult(t *testing.T) {
 	h := newHarness(t, DefaultLeafVersionCount, 1<<20)
-	h.pins = []log.Sequence{1, 3}
+	h.pins = []log.Sequence{1, 4}
 	h.writeBlocks(Range{0, DefaultLeafVersionCount}, 3)
 	h.mergeAllUpdates()
-	h.writeBlocks(Range{10, 12}, 4)
+	h.writeBlocks(Range{10, 12}, 5)
 	h.writeBlocks(Range{20, 21}, 1) // A backfill.
 	for _, stored := range h.blocks {
 		if stored.Block == 30 {
@@ -24,9 +24,9 @@ func TestLookupReadsLeafUnlessBuffersHaveItsResult(t *testing.T) {
 		limit, expectedSequence log.Sequence
 		expectedReadCount       uint64
 	}{
-		"newer write":           {Range{10, 12}, MaxSequence, 4, 0},
+		"newer write":           {Range{10, 12}, MaxSequence, 5, 0},
 		"write of some blocks":  {Range{10, 13}, MaxSequence, 3, 1},
-		"write above the limit": {Range{10, 12}, 3, 3, 1},
+		"write above the limit": {Range{10, 12}, 4, 3, 1},
 		"older write":           {Range{20, 21}, MaxSequence, 3, 1},
 		"relocation":            {Range{30, 31}, MaxSequence, 3, 1},
 	} {
