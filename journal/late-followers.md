@@ -36,6 +36,7 @@ What remains is a varying delay in the network to all followers of a region, wit
 | Update the arrived bytes only with the link's own confirmations | A blocked link has none for 400 ms, and so sent in bursts |
 | Let light groups stay exposed beside a link that needs more than its budget | Their writes kept the limit in force. 89 to 90% of the load, against 95% |
 | Leases as the only evidence of a pause | A follower that ran for 50 ms in every 200 ms answered each lease at once, and its link carried 89% |
+| The whole estimate beside a timely link that is saturated | A volume on that link stalled for 1.5 s. With only the overtaken time, one on the late link stalled for 5.0 s. Their mean gave 0.6 s and 3.6 s in six seeds |
 | A new route ends the link's saturation at once | In a model, a common queue that was tried as a route reached 470 ms, against 275 ms |
 | Count the budget after compression | Rejected on paper. A restarted stream, the witness's link and a mirror's tail may carry the exposed bytes uncompressed, so it would weaken the bound of 1/16. Text that compresses to half therefore still gets half of the budget |
 
@@ -49,3 +50,15 @@ Real processes on four cores of a busy machine, stores on tmpfs, 60 volumes of t
 | One of two standbys and both witnesses 200 ms late, 9,000 blocks/s, a guarantee of 5MB | 73% | 99 to 101% |
 | The same at 400 ms | 63% | 95% |
 | Only that standby 400 ms late | | 101%, with a commit p99 of 9 ms |
+
+The 95% probably reflects the depth: without early replies, 32 pending actions of 460 ms carry about 100 a second, and the busiest volumes are offered more. That was computed, not measured.
+
+## Many thin links
+The mix model of package `flow` at 12.8 MB/s to one region, without a guarantee, as the mean of eight seeds. Cells are the throttled writes in the first 3 s of a threefold step. At most 0.12% were throttled before the step, and 0.03% afterwards. The region's budget sets these figures, and the number of links hardly matters.
+
+| Round trip | 1 link | 4 | 16 | 32 |
+|---|---|---|---|---|
+| 40 ms | 0.13% | 0.04% | 0.04% | 0.07% |
+| 80 ms | 3.0% | 3.1% | 2.9% | 3.7% |
+
+While the region's budget is used up, its links do not share it equally. In one simulated overload, two standbys got 1.6 and 11 MB/s. The link with more confirmations takes the room that they free. That is not fixed.

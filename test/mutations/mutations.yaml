@@ -653,6 +653,9 @@
     - file: internal/replication/tail_acceptance.go
       old: "large > uint64(g.end)"
       new: "large > 0"
+    - file: internal/replication/tail_offer.go
+      old: "large <= held.Start"
+      new: "false"
 - name: replaced-owner-counts-as-present
   rule: The heartbeats of a later process or another store do not count for the owner
   test: TestEmptiedOwnerDoesNotEndTheTailOffer

@@ -271,7 +271,7 @@ func TestMirrorOffersTheWritesAfterAConfirmedLargeWrite(t *testing.T) {
 		for range 32 {
 			c.submitRequest(c.connection, nbd.Request{Command: nbd.CommandWrite, Length: 48 << 10})
 		}
-		for !large.isCompleted {
+		for c.connection.epoch.acknowledged <= large.sequence {
 			c.task.SleepFor(100 * time.Microsecond)
 		}
 		c.task.SleepFor(time.Millisecond)

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"slices"
 	"sort"
 	"time"
 )
@@ -99,10 +100,20 @@ func (l *Link) updateFollowerDelay(interval, now time.Duration) {
 	if now < l.coverageDeadline {
 		// A batch waits for the follower's running commit, and then for its own.
 		l.followerDelay = min(l.getDelayOutsideStore()+2*l.holdTime, maxFollowerDelay)
+		if slices.ContainsFunc(l.region.links, (*Link).showsFullPath) {
+			// That estimate spans the longest pauses, and would take the other link's share of the path.
+			// overtakenTime is too short for the pauses.
+			l.followerDelay = (l.followerDelay + min(l.followerDelay, l.overtakenTime)) / 2
+		}
 		if !wasLate {
 			l.saturationDeadline = 0 // updateWindow renews it if a queue remains.
 		}
 	}
+}
+
+// showsFullPath reports whether the link has a standing queue although its follower is timely.
+func (l *Link) showsFullPath() bool {
+	return l.inFlightBytes > 0 && l.isSaturated() && l.getDelayOutsideStore()+l.holdTime < minFollowerDelay
 }
 
 // getCoverageDeadline returns until when the link's present state justifies covering a delay, or 0.
