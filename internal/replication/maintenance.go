@@ -31,17 +31,22 @@ func (e *Engine) runCollector(task *eventloop.Task) {
 			e.awaitReadTurn(task, maintenanceStepBytes)
 			return
 		}
-		// The count is fixed in advance, since a task ends at once if collection has just caught up.
-		for range store.CollectionStageCount - taskCount {
-			taskCount++
-			e.scheduler.SpawnTask(func(task *eventloop.Task) {
-				if err := e.collectWhileBehind(task); err != nil {
-					e.failStore(err)
-				}
-				taskCount--
-			})
-		}
+		e.addCollectionTasks(&taskCount)
 	}))
+}
+
+// addCollectionTasks starts the tasks that taskCount lacks. Their number is fixed in advance, since
+// each ends at once if collection has just caught up.
+func (e *Engine) addCollectionTasks(taskCount *int) {
+	for range store.CollectionStageCount - *taskCount {
+		*taskCount++
+		e.scheduler.SpawnTask(func(task *eventloop.Task) {
+			if err := e.collectWhileBehind(task); err != nil {
+				e.failStore(err)
+			}
+			*taskCount--
+		})
+	}
 }
 
 func (e *Engine) collectWhileBehind(task *eventloop.Task) (err error) {
