@@ -287,12 +287,11 @@ func (e *Engine) runTick() {
 	e.stateChanged.NotifyWaiters()
 }
 
-// scheduleWork runs runScheduledWork after the events that are queued now, so that they share one commit
-// and one batch. Behind a backlog, it runs after one step's events.
+// scheduleWork runs runScheduledWork after the events that are queued now, so that they share one commit and one batch.
 func (e *Engine) scheduleWork() {
 	if !e.isWorkScheduled {
 		e.isWorkScheduled = true
-		e.scheduler.PostUrgent(e.runScheduledWork)
+		e.scheduler.PostCallback(e.runScheduledWork)
 	}
 }
 

@@ -123,7 +123,7 @@ func (r *receiver) scheduleReply() {
 	if r.onLoop == nil {
 		r.onLoop = r.replyFromMemory
 	}
-	e.scheduler.PostUrgent(r.onLoop)
+	e.scheduler.PostCallback(r.onLoop)
 }
 
 func (r *receiver) replyFromMemory() {
