@@ -88,7 +88,7 @@ func (e *Engine) admitWrites(now time.Duration) {
 			turn.SuspendFlow() // Until resumeWaitingWrites.
 		case e.mustAwaitBulkTurn(w) && !hasSpaceTurn:
 			turn.SuspendFlow()
-		case !e.hasCommitRoom(dataBytes) && !hasSpaceTurn:
+		case !e.hasCommitRoom(w) && !hasSpaceTurn:
 			return
 		case o.mustFollowSmallWrites(dataBytes) && !hasSpaceTurn:
 			e.commit.hasDeferredWrite, a.hasDeferredFlow = true, true
@@ -148,15 +148,18 @@ func (o *owner) awaitMemory() {
 	}
 }
 
-// hasCommitRoom reports whether the next commit takes a write of dataBytes. Half of it stays free
+// hasCommitRoom reports whether the next commit takes w. Half of it stays free
 // until it starts, for the writes that arrive meanwhile and are ahead in the fair order.
 // If less than half is used by then, it takes a write of any size.
-func (e *Engine) hasCommitRoom(dataBytes int) bool {
-	limitBytes, pendingBytes := maxCommitBytes, e.commit.pendingBytes
+func (e *Engine) hasCommitRoom(w *write) bool {
+	limitBytes, pendingBytes, dataBytes := maxCommitBytes, e.commit.pendingBytes, len(w.record.Data)
 	if e.isShared() {
 		limitBytes = maxSharedCommitBytes
 	}
-	limitBytes = max(limitBytes, int(e.commit.rate.ScaleLimit(maxSharedCommitBytes)))
+	// A bulk load would fill any limit, and then queue at later stages, which share less evenly.
+	if !w.isBulkLoad {
+		limitBytes = max(limitBytes, int(e.commit.rate.ScaleLimit(maxSharedCommitBytes)))
+	}
 	if e.commit.isRunning {
 		return pendingBytes+dataBytes <= limitBytes/2
 	}

@@ -10,17 +10,19 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-func TestSharedCommitGrowsAfterDelayedCommits(t *testing.T) {
-	n := startSharedNode(t)
-	var now time.Duration
-	for _, duration := range []time.Duration{3 * time.Millisecond, 25 * time.Millisecond, 15 * time.Millisecond} {
-		now += duration
-		n.commit.rate.RecordSample(maxSharedCommitBytes, duration, now)
-	}
-	n.submitWrites(n.addOwners("tenant", 4), 64, maxSmallWriteBytes)
-	n.startNextCommit()
-	if commitBytes := n.startNextCommit(); commitBytes < 2*maxSharedCommitBytes {
-		t.Errorf("commitBytes=%d, expected at least %d", commitBytes, 2*maxSharedCommitBytes)
+func TestSharedCommitGrowsAfterDelayedCommitsExceptForBulkLoads(t *testing.T) {
+	for dataBytes, isGrowthExpected := range map[int]bool{maxSmallWriteBytes: true, 2 * maxSmallWriteBytes: false} {
+		n := startSharedNode(t)
+		var now time.Duration
+		for _, duration := range []time.Duration{3 * time.Millisecond, 25 * time.Millisecond, 15 * time.Millisecond} {
+			now += duration
+			n.commit.rate.RecordSample(maxSharedCommitBytes, duration, now)
+		}
+		n.submitWrites(n.addOwners("tenant", 4), 64, dataBytes)
+		n.startNextCommit()
+		if commitBytes := n.startNextCommit(); commitBytes > 2*maxSharedCommitBytes != isGrowthExpected {
+			t.Errorf("dataBytes=%d: commitBytes=%d, isGrowthExpected=%t", dataBytes, commitBytes, isGrowthExpected)
+		}
 	}
 }
 

@@ -52,7 +52,7 @@ const (
 	// DefaultMaxRetainedBytes is the default of Options.MaxRetainedBytes.
 	DefaultMaxRetainedBytes = 512 << 20
 	// The owners' part of a commit is at most maxCommitBytes, or maxSharedCommitBytes on a shared node.
-	// After delayed commits, flow.ServiceRate raises it to up to four times the latter.
+	// After delayed commits, flow.ServiceRate raises it to up to four times the latter, except for bulk loads.
 	maxCommitBytes       = 4 << 20
 	maxSharedCommitBytes = 2 << 20
 	// A group with minDeepQueueWriteCount unanswered writes sends each to its mirror at once.

@@ -118,7 +118,7 @@ func (o *owner) getAdmissionStage() string {
 		return stageLogMemory
 	case !o.hasLinkRoom(dataBytes):
 		return stageLinkBacklog
-	case !e.hasCommitRoom(dataBytes):
+	case !e.hasCommitRoom(first):
 		return stageCommitRoom
 	}
 	return stageAdmission
