@@ -17,8 +17,6 @@ type Link struct {
 	wireBytes, savedBytes uint64
 	// logBytesPerSecond is bytesPerSecond before compression. It sizes the window.
 	logBytesPerSecond float64
-	// localRate is measured only within the region.
-	localRate ServiceRate
 	// batches are in flight, oldest first. The window bounds them.
 	batches []batch
 	// progressTime is when confirmedBytes last grew, or when the link last ceased to be idle.
@@ -114,7 +112,7 @@ func (l *Link) GetSilence(now time.Duration) time.Duration {
 // GetWindowBytes returns the limit of the bytes in flight.
 func (l *Link) GetWindowBytes(path Path) uint64 {
 	if path.IsLocal && path.IsShared {
-		return l.localRate.ScaleLimit(minSharedWindowBytes) + uint64(l.bytesPerSecond*2*path.RoundTrip.Seconds())
+		return minSharedWindowBytes + uint64(l.bytesPerSecond*2*path.RoundTrip.Seconds())
 	}
 	if path.IsLocal {
 		return minLocalWindowBytes + uint64(l.bytesPerSecond*localWindowTime.Seconds())
@@ -252,9 +250,6 @@ func (l *Link) RecordConfirmation(
 	l.addConfirmation(deliveredBytes, wireRate, path.RoundTrip, now)
 	l.updateWindow(bytesPerSecond, interval, max(now-newest.sendTime-path.RoundTrip, 0), path, now)
 	l.updateStarvedWindow(newest.endBytes-newest.startBytes, now-newest.sendTime, interval)
-	if path.IsLocal {
-		l.localRate.RecordSample(newest.endBytes-newest.startBytes, now-newest.sendTime, now)
-	}
 	l.updateOvertakenTime(oldest.sendTime)
 	for _, other := range l.region.links {
 		other.updateArrivedBytes()

@@ -13,8 +13,8 @@ const (
 	maxServiceTime = 100 * time.Millisecond
 )
 
-// ServiceRate measures a resource that holds a limited number of bytes at a time: the commit, or the
-// link to a mirror. The limit keeps a small write from waiting behind many bytes. But it also caps the
+// ServiceRate measures a resource that holds a limited number of bytes at a time, such as the commit.
+// The limit keeps a small write from waiting behind many bytes. But it also caps the
 // rate at the limit divided by the service time, which on a busy machine is mostly a wait for a processor.
 //
 // A resource whose bandwidth determines the service time always runs at about its peak rate. So the

@@ -37,17 +37,3 @@ func TestLimitGrowsOnlyWithDelaysThatBandwidthDoesNotExplain(t *testing.T) {
 		}
 	}
 }
-
-func TestSharedMirrorLinkKeepsItsRateBehindVaryingDelays(t *testing.T) {
-	const expectedBytesPerSecond = 150e6
-	path, l := Path{RoundTrip: time.Millisecond, IsLocal: true, IsShared: true}, NewLink()
-	var now time.Duration
-	for index := range 200 {
-		l.RecordBatch(l.GetWindowBytes(path), now)
-		now += 5*time.Millisecond + getDelay(index, 25*time.Millisecond)
-		l.RecordConfirmation(l.GetSentBytes(), path, now)
-	}
-	if actual := float64(l.GetConfirmedBytes()) / now.Seconds(); actual < expectedBytesPerSecond {
-		t.Errorf("bytesPerSecond=%.0f, expected at least %.0f", actual, expectedBytesPerSecond)
-	}
-}
