@@ -85,6 +85,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Events and incidents](events.md)
 - [Quotas and online updates](tenants.md)
 - [Fair shares](fair-shares.md)
+- [The request path of a busy volume on a busy node](hot-volume.md)
 - [The monitor role and the metrics reference](monitor-role.md)
 - [A dialer checks its server's name](server-names.md)
 - [A status page that outlives its controller](status-page.md)
