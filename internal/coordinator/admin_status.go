@@ -71,6 +71,7 @@ func (c *Coordinator) GetStatus(task *eventloop.Task, _ *epochvolv1.GetStatusReq
 type clusterSummary struct {
 	response          *epochvolv1.GetStatusResponse
 	blockedGroupCount int
+	maxRecoveryTime   time.Duration
 	time              time.Duration
 }
 
@@ -81,7 +82,9 @@ func (c *Coordinator) hasRecentSummary() bool {
 func (c *Coordinator) getSummary() *clusterSummary {
 	if !c.hasRecentSummary() {
 		response, blockedGroupCount := c.summarizeCluster()
-		c.summary = &clusterSummary{response: response, blockedGroupCount: blockedGroupCount, time: c.getTime()}
+		c.summary = &clusterSummary{
+			response: response, blockedGroupCount: blockedGroupCount, maxRecoveryTime: c.estimateMaxRecoveryTime(), time: c.getTime(),
+		}
 	}
 	return c.summary
 }

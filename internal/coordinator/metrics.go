@@ -29,7 +29,7 @@ type Metrics struct {
 	MoveCounts map[string]uint64
 }
 
-// GetMetrics returns the present values.
+// GetMetrics returns the present values. It runs on the loop for each scrape, so only the shared summary may visit the groups.
 func (c *Coordinator) GetMetrics() Metrics {
 	summary := c.getSummary()
 	status := summary.response
@@ -40,6 +40,7 @@ func (c *Coordinator) GetMetrics() Metrics {
 	}
 	metrics.PermanentlyOpenFailoverCount = int(status.PermanentlyOpenFailoverCount)
 	metrics.OpenFailoverCount = int(status.OpenFailoverCount) - metrics.PermanentlyOpenFailoverCount
+	metrics.MaxRecoveryTime = summary.maxRecoveryTime
 	metrics.MoveCounts = maps.Clone(c.moves.counts)
 	metrics.FullCopyCounts = maps.Clone(status.FullCopyCounts)
 	metrics.DisplacedVolumeCount = int(status.DisplacedVolumeCount)
@@ -59,11 +60,6 @@ func (c *Coordinator) GetMetrics() Metrics {
 	}
 	for _, r := range status.Regions {
 		metrics.RegionStates[r.Name] = r.State
-	}
-	now := c.getTime()
-	for _, g := range c.groups {
-		estimate, _ := c.estimateRecoveryTime(g, c.getStatus(g, now))
-		metrics.MaxRecoveryTime = max(metrics.MaxRecoveryTime, estimate)
 	}
 	return metrics
 }

@@ -19,6 +19,16 @@ func (c *Coordinator) estimateRecoveryTime(g *group, status *wire.GroupStatus) (
 	return c.options.Cluster.Timeouts.RegionTimeout + time.Duration(status.GetFetchNanoseconds()), true
 }
 
+// estimateMaxRecoveryTime returns the longest estimate of the groups that have one.
+func (c *Coordinator) estimateMaxRecoveryTime() (longest time.Duration) {
+	now := c.getTime()
+	for _, g := range c.groups {
+		estimate, _ := c.estimateRecoveryTime(g, c.getStatus(g, now))
+		longest = max(longest, estimate)
+	}
+	return longest
+}
+
 // hasUnmeasuredSource reports whether a failover may need an unreachable or uncounted follower.
 // status.FetchNanoseconds covers only the transfer from the counted witness to the standby.
 func (c *Coordinator) hasUnmeasuredSource(record *wire.GroupRecord, status *wire.GroupStatus) bool {

@@ -1,0 +1,25 @@
+package coordinator
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// A scrape that visited the groups would show the changed status at once.
+func TestScrapesShareOneVisitOfTheGroups(t *testing.T) {
+	t.Parallel()
+	m := newFleetModel(t, 2)
+	m.createVolumes("east", createSkewedLoads(rand.New(rand.NewPCG(1, 2)), 10, 1<<20, 4096))
+	m.runFor(10 * time.Second)
+	c := m.coordinator
+	first := c.GetMetrics().MaxRecoveryTime
+	c.listGroups()[0].status.FetchNanoseconds += int64(time.Hour)
+	if actual := c.GetMetrics().MaxRecoveryTime; actual != first {
+		t.Errorf("MaxRecoveryTime=%s while the summary is recent, expected %s", actual, first)
+	}
+	c.summary.time -= c.getMaxStatusAge()
+	if actual := c.GetMetrics().MaxRecoveryTime; actual < time.Hour {
+		t.Errorf("MaxRecoveryTime=%s after the summary has expired, expected at least 1h", actual)
+	}
+}
