@@ -1,21 +1,25 @@
-# A rebuilt standby was dropped although the former one might be lost
+# A rebuilt standby is dropped although the former one may be lost
 
-**Found by** the review of [a node's discards](../node-discards.md), which left it as an exception.
+**Found by** the review of [a node's discards](../node-discards.md), which left it as an exception. It is still open.
 
-**Symptom.** A region was lost with its disks, and its standbys were rebuilt. A node that reached 94% dropped such a copy, which was the volume's last remote one.
+**Symptom.** A region is lost with its disks, and its standbys are rebuilt. A node that reaches 94% drops such a copy, which is the volume's last remote one.
 
-**Cause.** The eviction took the unreachable former standby for present.
+**Cause.** The eviction takes the unreachable former standby for present. No proof of that disk is available during the outage.
 
-**Fix.** `canDiscard` refuses a rebuilt standby that has a range from sequence 0. An incomplete first copy has none and protects nothing, so it can still give way. The simulation's exemption for optional copies is deleted.
+**Failed attempt.** Commit 427dfa1c kept every complete rebuilt copy, and evicted only incomplete ones. It was reverted, because the eviction is also what corrects an uneven or excessive rebuild:
 
-**What went wrong.** The first version cleared the optional part once the copy was complete. That part also keeps the owner from releasing a former standby that returns, which would then need a whole copy.
-
-**Cost.** At the documented size, none. Below it, the copies that fit take space which the logs of the other volumes then lack. In a real cluster of 70% fill without mirrors, each node rebuilt four of eight copies. Overwriting 4 of each volume's 9 MiB then gave `ENOSPC` for the last MiB of the eight volumes without a copy: 8 of 96 writes, and none before the fix.
-
-| Option | Result |
+| Case | With the attempt |
 |---|---|
-| Evict only for overwrites | Rejected. It has no proof either |
-| Rebuild only if every remaining log fits at its full size | Rejected. Such a cluster would rebuild nothing, and so have fewer copies than with the bug |
-| **Keep a complete copy** | Chosen. The eviction only postponed the refusal, since a log can grow to its volume's size |
+| Real processes at a fill of 70% without mirrors, below the documented size | 8 of 96 overwrites got `ENOSPC`, all on volumes whose copy had not fitted. None did before |
+| The documented size with two slow disks, in the simulation | Of 12 seeds, one refused an overwrite, and one left 4 volumes without a remote copy for good. With the eviction, none of 11 did either, and one dropped a complete copy |
 
-**Tests.** `TestCompleteRebuiltCopyIsKeptWhileTheFormerStandbyIsUnreachable`. The scenarios of evictions now interrupt the rebuild. `TestRebuildAfterRegionLossLeavesSpaceForOverwrites` required the eviction, and became `TestRebuiltStandbysStayOnNodesBelowTheDocumentedSize`.
+Letting the rebalancing move complete rebuilt copies changed neither failure. A first version that cleared the copy's optional part would also have let the owner release the returning former standby.
+
+| Other option | Result |
+|---|---|
+| Evict only for overwrites | It has no proof either |
+| Rebuild only if every remaining log fits at its full size | Not built. A cluster below the documented size would rebuild nothing, and so have fewer copies than with the bug |
+
+A fix must first move the witnesses' logs and the copies between a region's nodes, so that the documented size needs no eviction. Below that size, it is a choice between the copy and the other volumes' overwrites.
+
+**Test.** `TestCompleteRebuiltCopyIsKeptWhileTheFormerStandbyIsUnreachable` is expected to fail.

@@ -1,29 +1,19 @@
 package e2e_test
 
 import (
-	"errors"
 	"fmt"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
-	"github.com/epochvol/epochvol/internal/nbd"
 )
 
 // writeVolumes writes chunkCount chunks to each volume at once, and returns how many writes failed.
 func (c *testCluster) writeVolumes(chunkCount int) (failedCount int64) {
-	for _, errs := range c.writeEachVolume(chunkCount) {
-		failedCount += int64(len(errs))
-	}
-	return failedCount
-}
-
-// writeEachVolume is writeVolumes, and returns the errors by the name of their volume.
-func (c *testCluster) writeEachVolume(chunkCount int) map[string][]error {
 	var writers sync.WaitGroup
-	var mutex sync.Mutex
-	failures := map[string][]error{}
+	var failures atomic.Int64
 	for _, v := range c.listVolumes() {
 		connection := c.dialExport(v.URI)
 		writers.Go(func() {
@@ -31,21 +21,18 @@ func (c *testCluster) writeEachVolume(chunkCount int) map[string][]error {
 				offset := uint64(index) * chunkBytes
 				if err := connection.WriteData(c.t.Context(), buildChunk(index), offset); err != nil {
 					c.t.Logf("volume %s: chunk %d: %v", v.Name, index, err)
-					mutex.Lock()
-					failures[v.Name] = append(failures[v.Name], err)
-					mutex.Unlock()
+					failures.Add(1)
 				}
 			}
 		})
 	}
 	writers.Wait()
-	return failures
+	return failures.Load()
 }
 
 // Each node is 70% full. After the loss of east, the other two have room for half of the copies
-// that they lack, or for the log of the overwrites, and not for both. The copies stay, and only a
-// volume without one may be refused.
-func TestRebuiltStandbysStayOnNodesBelowTheDocumentedSize(t *testing.T) {
+// that they lack, or for the log of the overwrites, and not for both.
+func TestRebuildAfterRegionLossLeavesSpaceForOverwrites(t *testing.T) {
 	const volumesPerPair, chunkCount = 4, 9
 	c := startCluster(t, "--nodes-per-region", "1", "--capacity", "244MiB",
 		"--region-timeout", "3s", "--rebuild-delay", "5s")
@@ -66,11 +53,10 @@ func TestRebuiltStandbysStayOnNodesBelowTheDocumentedSize(t *testing.T) {
 	c.waitForVolumes("an owner outside east", func(v *volume) bool {
 		return v.GetRegion() != "east" && v.GetIsServing()
 	})
-	hasStandby := map[string]bool{}
 	waitUntil(t, "both nodes have rebuilt standbys", func() error {
 		copyCounts := map[string]int{}
 		for _, v := range runForMessages[epochvolv1.Volume](c, "volume", "list") {
-			if hasStandby[v.GetName()] = hasCompleteStandby(v); hasStandby[v.GetName()] {
+			if hasCompleteStandby(v) {
 				copyCounts[v.GetStandbyRegion()]++
 			}
 		}
@@ -80,18 +66,11 @@ func TestRebuiltStandbysStayOnNodesBelowTheDocumentedSize(t *testing.T) {
 		return nil
 	})
 	t.Logf("after the rebuild: %s", c.runCommand("node", "list"))
-	failures := c.writeEachVolume(4)
+	failedCount := c.writeVolumes(4)
 	t.Logf("after the overwrites: %s", c.runCommand("node", "list"))
-	for name, errs := range failures {
-		for _, err := range errs {
-			if hasStandby[name] || !errors.Is(err, nbd.ErrNoSpace) {
-				t.Fatalf("an overwrite of %s failed with hasStandby=%t: %v", name, hasStandby[name], err)
-			}
-		}
+	if failedCount > 0 {
+		t.Fatalf("%d overwrites failed, expected none", failedCount)
 	}
-	c.waitForVolumes("the complete standby that it had", func(v *volume) bool {
-		return !hasStandby[v.GetName()] || hasCompleteStandby(v)
-	})
 
 	c.runLocal("start", "east")
 	c.waitUntilActive("east")

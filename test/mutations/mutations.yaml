@@ -1098,8 +1098,7 @@
       new: ""
 - name: last-remote-range-evicted
   rule: An optional copy becomes permanent once a remote store is lost
-  package: ./internal/coordinator/reconciler
-  test: TestStandbyRegionTransitions
+  test: TestRebuiltCopyIsKeptOnceItHasTheOnlyRemoteCopyOfARange
   edits:
     - file: internal/coordinator/reconciler/standby_region.go
       old: " || p.IsOptionalCopyNeeded"
@@ -1188,13 +1187,6 @@
     - file: internal/replication/peer.go
       old: "\tp.savePosition()\n\tp.sender"
       new: "\tp.sender"
-- name: complete-rebuilt-standby-evicted
-  rule: A complete rebuilt standby is never evicted
-  test: TestCompleteRebuiltCopyIsKeptWhileTheFormerStandbyIsUnreachable
-  edits:
-    - file: internal/replication/discard.go
-      old: " && g.getCompleteEnd() == 0"
-      new: ""
 - name: eviction-shown-as-exposed
   rule: An unheard standby does not expose a group whose remote prefix is whole
   test: TestEvictedCopyLeavesTheVolumeDegraded
@@ -2333,7 +2325,7 @@
       new: ""
 - name: optional-copy-kept
   rule: A node evicts optional copies before writes fail
-  test: TestIncompleteRebuiltCopyGivesItsSpaceToWrites
+  test: TestRebuiltCopyGivesItsSpaceToWrites
   edits:
     - file: internal/replication/space_classes.go
       old: "e.startEviction()"
@@ -2347,8 +2339,7 @@
       new: "case false:"
 - name: former-standby-dropped
   rule: The record keeps its retired followers while a copy is optional
-  package: ./internal/replicaset
-  test: TestCanRemove
+  test: TestRebuiltCopyGivesItsSpaceToWrites
   edits:
     - file: internal/replicaset/discard.go
       old: " && !r.Progress.IsEvictable"
@@ -3725,6 +3716,16 @@
     - file: internal/replication/witness_release.go
       old: "ReleaseAfter: held.Start, "
       new: ""
+- name: eviction-drops-released-log
+  rule: An optional copy keeps the log of the witness that it releases
+  test: TestStandbyIsRebuiltOnTheSparesNode
+  edits:
+    - file: internal/replication/eviction.go
+      old: "\t\tg.metadata.OptionalCopy = &wire.OptionalCopy{End: start}\n"
+      new: ""
+    - file: internal/replication/routing.go
+      old: "case o.isWitnessNeededForEviction():"
+      new: "case false:"
 - name: transient-bytes-count-as-settled
   rule: Overwritten versions and redundant logs cause no refusal, eviction or move
   test: TestWriteWaitsForOverwrittenBlocksOnItsWitness
@@ -3758,8 +3759,8 @@
       old: "return g.limitEstimateBySizes(task)"
       new: "return nil"
 - name: rebuilt-standby-evicted-early
-  rule: An incomplete rebuilt standby stays while no write fails because of it
-  test: TestIncompleteRebuiltCopyIsKeptWhileNoWriteNeedsItsSpace
+  rule: A rebuilt standby stays while no write fails because of it
+  test: TestOverwritesSucceedOnNearlyFullRebuiltStandby
   edits:
     - file: internal/replication/eviction.go
       old: "isWithinLimit(sizeBytes, capacity.FollowerLimit)"
