@@ -62,3 +62,6 @@ The mix model of package `flow` at 12.8 MB/s to one region, without a guarantee,
 | 80 ms | 3.0% | 3.1% | 2.9% | 3.7% |
 
 While the region's budget is used up, its links do not share it equally. In one simulated overload, two standbys got 1.6 and 11 MB/s. The link with more confirmations takes the room that they free. That is not fixed.
+
+## From idle
+At 12,000 blocks/s for 4 s from idle, on four shared cores, these changes and the mirror's echo made no measurable difference. Commit p99 without a guarantee was 22 and 7 ms with them switched off, and 15 and 9 ms with them on. With a guarantee of 9MB it was 19 and 7 ms, against 20 and 7. That load is too low to show the budget's waits at 100,000 blocks/s, which was not run.

@@ -3042,6 +3042,9 @@
     - file: internal/replication/budget.go
       old: "!o.isStandbyCatchingUp(now)"
       new: "true"
+    - file: internal/replication/hedge.go
+      old: "isDelayingWrites && "
+      new: "false && isDelayingWrites && "
 - name: update-without-fence
   rule: An update holds on an owner that hears no controller
   test: TestChangeOfTenantFencesItsConnections
@@ -4702,7 +4705,8 @@
       new: "l.holdTime"
 - name: starved-link-lengthens-shared-queue
   rule: A link that lacks bandwidth keeps its window while a group starves
-  test: TestLossWindowHoldsAtTheGuaranteeWhenAnOwnerCrashes
+  package: ./internal/replication/flow
+  test: TestStarvedLinkWithATimelyFollowerKeepsItsWindow
   edits:
     - file: internal/replication/flow/starvation.go
       old: " && l.isMostOfDelay(max(l.holdTime, l.overtakenTime))"

@@ -36,3 +36,13 @@ func TestStarvedLinkExceedsItsWindowOnlyWithinTheBudget(t *testing.T) {
 		}
 	}
 }
+
+func TestStarvedLinkWithATimelyFollowerKeepsItsWindow(t *testing.T) {
+	const now = time.Minute
+	l := NewLink()
+	l.updateStarvedWindow(MinWindowBytes, QueueTime, QueueTime)
+	l.RecordStarvation(now)
+	if actual := sendWhilePermitted(l, Path{RoundTrip: 40 * time.Millisecond}, now); actual != MinWindowBytes {
+		t.Errorf("inFlightBytes=%d, expected %d", actual, MinWindowBytes)
+	}
+}
