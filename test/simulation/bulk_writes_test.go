@@ -24,6 +24,7 @@ func TestSmallWriteOvertakesABulkWriteThatWaitsForTheBudget(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		c.prepareLinks(fastBytesPerSecond)
 		others := c.connectToVolumes(fillingVolumeCount)
+		c.preemptionPercent = 0 // After pauses of over 10 ms, the bulk write would arrive before the budget is used.
 		writing := c.connectToLargeVolume("mixed")
 		c.writeBlocks(0)
 		c.task.SleepFor(200 * time.Millisecond)
