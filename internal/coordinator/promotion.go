@@ -163,11 +163,11 @@ func (r *recovery) replaceMirror(edit *recordEdit, owner *node, p *placementBatc
 }
 
 // fenceOldOwners asks the old owners that are not sealed to stop in memory, and returns the recoveries
-// that must still wait for a lease. Every remote follower of each recovery is sealed, so no later
+// whose owner has. Every remote follower of each recovery is sealed, so no later
 // process of a fenced owner gets a lease for the epoch. A fence says nothing about the owner's store.
 func (c *Coordinator) fenceOldOwners(
 	task *eventloop.Task, recoveries []*recovery, timeout time.Duration,
-) []*recovery {
+) map[*recovery]bool {
 	var batches nodeBatches[*recovery]
 	for _, r := range recoveries {
 		if n := c.findStore(r.record.Owner); r.cause.skipsOwnerSeal() && n.hasReplied(c.getTime()) {
@@ -181,11 +181,18 @@ func (c *Coordinator) fenceOldOwners(
 			request.Records = append(request.Records, r.record)
 		}
 		for index, result := range c.callSeal(task, n, request, timeout) {
-			if r := items[index]; !result.IsSuperseded {
-				isFenced[r] = true
-				r.report.SealedUnixNanoseconds = c.getUnixNanoseconds()
-			}
+			isFenced[items[index]] = !result.IsSuperseded
 		}
 	})
-	return slices.DeleteFunc(recoveries, func(r *recovery) bool { return isFenced[r] })
+	return isFenced
+}
+
+// stopExpiredOwners fences the old owners whose leases have expired, and does not wait for them. One with a
+// stalled disk requests no lease, and so hears of no seal. Once stopped, it closes its clients' connections,
+// and tells its mirror which writes it has not answered.
+func (c *Coordinator) stopExpiredOwners(recoveries []*recovery) {
+	recoveries = slices.DeleteFunc(recoveries, func(r *recovery) bool { return r.isPreview || !r.cause.skipsOwnerSeal() })
+	if len(recoveries) > 0 {
+		c.SpawnTask(func(task *eventloop.Task) { c.fenceOldOwners(task, recoveries, sealTimeout) })
+	}
 }

@@ -208,6 +208,7 @@ func (c *Coordinator) sealReplicas(task *eventloop.Task, recoveries []*recovery)
 	for pending := listPending(recoveries); len(pending) > 0; {
 		c.sendSeals(task, pending)
 		var leaseRemaining time.Duration
+		var ended []*recovery
 		pending = slices.DeleteFunc(pending, func(r *recovery) bool {
 			if r.err == nil {
 				c.markRestoredOwner(r)
@@ -221,14 +222,23 @@ func (c *Coordinator) sealReplicas(task *eventloop.Task, recoveries []*recovery)
 				r.group.withdrawPromotionAdvice()
 			}
 			if r.err != nil || r.isPreview || r.choice.leaseRemaining == 0 {
+				ended = append(ended, r)
 				r.report.SealedUnixNanoseconds = c.getUnixNanoseconds()
 				return true
 			}
 			leaseRemaining = max(leaseRemaining, r.choice.leaseRemaining)
 			return false
 		})
+		c.stopExpiredOwners(listPending(ended))
 		leaseExpiry := c.getTime() + leaseRemaining
-		if pending = c.fenceOldOwners(task, pending, leaseRemaining); len(pending) > 0 {
+		isFenced := c.fenceOldOwners(task, pending, leaseRemaining)
+		pending = slices.DeleteFunc(pending, func(r *recovery) bool {
+			if isFenced[r] {
+				r.report.SealedUnixNanoseconds = c.getUnixNanoseconds()
+			}
+			return isFenced[r]
+		})
+		if len(pending) > 0 {
 			// The followers are asked again, since only their own clocks decide.
 			task.SleepFor(max(0, leaseExpiry-c.getTime()))
 		}

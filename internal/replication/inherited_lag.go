@@ -116,7 +116,28 @@ func (g *group) getInheritedMark(log inheritedLog) replyMark {
 
 // getInheritedLag is getLag while the fork is not confirmed.
 func (o *owner) getInheritedLag(now time.Duration) time.Duration {
-	entry, mark := o.findUnconfirmedWrite(o.acknowledged), o.inheritedMark
+	return o.getInheritedLagAfter(o.getDeliveredEnd(), now)
+}
+
+// getDeliveredEnd extends getRemoteEnd by the tail that this node has offered, as far as followers have reported
+// it stored within LossWindow. The recovery can take seconds after its last seal, and its record omits that tail.
+func (o *owner) getDeliveredEnd() store.Sequence {
+	end, tail, history := o.getRemoteEnd(), &o.group.tail, o.group.metadata.Record.History
+	if len(history) < 2 || store.Epoch(history[len(history)-2].Epoch) != tail.storedEpoch {
+		return end
+	}
+	for _, report := range tail.storedReports {
+		if o.getInheritedLagAfter(end, report.receiveTime) > LossWindow {
+			break
+		}
+		end = max(end, min(report.end, o.fork))
+	}
+	return end
+}
+
+// getInheritedLagAfter returns the lag at now, if another region had the writes through deliveredEnd then.
+func (o *owner) getInheritedLagAfter(deliveredEnd store.Sequence, now time.Duration) time.Duration {
+	entry, mark := o.findWrite(deliveredEnd, o.acknowledged), o.inheritedMark
 	switch {
 	case entry == nil:
 		return 0

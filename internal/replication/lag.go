@@ -41,7 +41,12 @@ func (o *owner) getLag(now time.Duration) time.Duration {
 
 // findUnconfirmedWrite returns the first entry in (getRemoteEnd(), end] that a client wrote, or nil.
 func (o *owner) findUnconfirmedWrite(end store.Sequence) *logEntry {
-	for sequence := o.getRemoteEnd() + 1; sequence <= end; sequence++ {
+	return o.findWrite(o.getRemoteEnd(), end)
+}
+
+// findWrite returns the first entry in (after, end] that a client wrote, or nil.
+func (o *owner) findWrite(after, end store.Sequence) *logEntry {
+	for sequence := after + 1; sequence <= end; sequence++ {
 		if entry := o.getEntry(sequence); entry.record.Kind != store.KindMarker {
 			return entry
 		}

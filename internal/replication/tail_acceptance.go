@@ -37,6 +37,10 @@ func (e *Engine) acceptTailOffer(l *link, offer *wire.TailList) {
 		case end <= g.end:
 			reply.Tails = append(reply.Tails, tail)
 		default:
+			// The rest can be records without a reply, which are fetched seconds later.
+			if g.isSealed() && record.Epoch == tail.Epoch && uint64(g.end) > tail.Start {
+				reply.Tails = append(reply.Tails, &wire.GroupTail{GroupId: tail.GroupId, Epoch: tail.Epoch, Start: tail.Start, End: uint64(g.end)})
+			}
 			tail.End = uint64(end)
 			if index := slices.IndexFunc(tail.LargeSequences, func(large uint64) bool { return large > uint64(g.end) }); index >= 0 {
 				tail.End = min(tail.End, tail.LargeSequences[index]-1)

@@ -35,13 +35,40 @@ var remoteRoles = [...]wire.Role{wire.Role_ROLE_STANDBY, wire.Role_ROLE_WITNESS,
 type groupTail struct {
 	// offer is nil, or an element of Engine.tailOffers.
 	offer *tailOffer
-	// A remote follower has stored the log of storedEpoch through storedEnd.
-	storedEpoch store.Epoch
-	storedEnd   store.Sequence
+	// storedReports are the replies of remote followers about the log of storedEpoch, with increasing ends.
+	storedEpoch   store.Epoch
+	storedReports []storedReport
 	// secondOfferTime is when the follower after findFirstInSharedRegion gets the offer too, or 0 before the first offer.
 	secondOfferTime time.Duration
 	// heldReport is the last one from an owner (held_replies.go), or nil.
 	heldReport *wire.GroupTail
+}
+
+// storedReport means that a remote follower had stored the log through end by receiveTime.
+type storedReport struct {
+	end         store.Sequence
+	receiveTime time.Duration
+}
+
+// maxStoredReportCount spans LossWindow for each remote follower. A later report replaces the last, which overstates the lag.
+const maxStoredReportCount = len(remoteRoles) * int(LossWindow/tailOfferInterval)
+
+// getStoredEnd returns the last sequence of epoch that a remote follower has reported as stored, or 0.
+func (t *groupTail) getStoredEnd(epoch store.Epoch) store.Sequence {
+	if t.storedEpoch != epoch || len(t.storedReports) == 0 {
+		return 0
+	}
+	return t.storedReports[len(t.storedReports)-1].end
+}
+
+func (t *groupTail) addStoredReport(epoch store.Epoch, report storedReport) {
+	if report.end <= t.getStoredEnd(epoch) {
+		return
+	}
+	if t.storedEpoch != epoch {
+		t.storedEpoch, t.storedReports = epoch, nil
+	}
+	t.storedReports = append(t.storedReports[:min(len(t.storedReports), maxStoredReportCount-1)], report)
 }
 
 // tailOffer is a tail that no remote follower is known to hold.
@@ -149,8 +176,7 @@ func (e *Engine) isOwnerAbsent(process ownerProcess, now time.Duration) bool {
 }
 
 func (o *tailOffer) isStored() bool {
-	tail := &o.group.tail
-	return o.span.Start >= o.span.End || tail.storedEpoch == o.epoch && tail.storedEnd >= o.span.End
+	return o.span.Start >= o.span.End || o.group.tail.getStoredEnd(o.epoch) >= o.span.End
 }
 
 // isObsolete reports whether the epoch has ended, or its owner ships the tail again.
@@ -248,10 +274,7 @@ func (e *Engine) applyTailReply(l *link, reply *wire.TailList) {
 		if g == nil || g.getEpoch() != epoch {
 			continue
 		}
-		if g.tail.storedEpoch != epoch {
-			g.tail.storedEpoch, g.tail.storedEnd = epoch, 0
-		}
-		g.tail.storedEnd = max(g.tail.storedEnd, store.Sequence(stored.End))
+		g.tail.addStoredReport(epoch, storedReport{end: store.Sequence(stored.End), receiveTime: e.getTime()})
 	}
 	e.removeTailOffers((*tailOffer).isStored)
 }

@@ -644,8 +644,8 @@
   test: TestReplyToAnOldTailOfferKeepsTheNewOne
   edits:
     - file: internal/replication/tail_offer.go
-      old: " && tail.storedEnd >= o.span.End"
-      new: ""
+      old: "getStoredEnd(o.epoch) >= o.span.End"
+      new: "getStoredEnd(o.epoch) > 0"
 - name: held-large-record-cuts-tail
   rule: A follower fetches the records after a large one that it holds
   test: TestMirrorOffersTheWritesAfterAConfirmedLargeWrite
