@@ -36,7 +36,7 @@ func TestRecoveryOfDeletedGroupEndsInConflict(t *testing.T) {
 	edit.editRecord().FindFollower(standby.Member.Node).State = wire.FollowerState_FOLLOWER_STATE_RETIRED
 	r.record = edit.record
 	runModelCommand(m, func(c *Coordinator, task *eventloop.Task, request *epochvolv1.DeleteVolumesRequest) (any, error) {
-		c.sealReplicas(task, []*recovery{r})
+		c.sealReplicas(task, []*recovery{r}, nil)
 		_, err := c.DeleteVolumes(task, request)
 		err = errors.Join(err, r.err)
 		c.commitEpochs(task, []*recovery{r})

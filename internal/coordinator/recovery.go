@@ -51,6 +51,9 @@ type recovery struct {
 	// localCopy is the replica of the owner's region that may be promoted, or nil.
 	localCopy *wire.Follower
 
+	// sealRound is nil unless seals are sent whose answers are not evaluated yet.
+	sealRound *sealRound
+
 	replicas  []*sealedReplica
 	choice    forkChoice
 	candidate *sealedReplica
@@ -85,7 +88,11 @@ func (c *Coordinator) recoverGroups(task *eventloop.Task, recoveries []*recovery
 		r.err = c.checkReachability(r)
 	}
 	c.drainReplacedOwners(task, recoveries)
-	c.sealReplicas(task, recoveries)
+	c.sealAndCommitGroups(task, recoveries)
+}
+
+// fetchAndCommitGroups finishes recoveries, which are sealed or have failed.
+func (c *Coordinator) fetchAndCommitGroups(task *eventloop.Task, recoveries []*recovery) {
 	for _, r := range listPending(recoveries) {
 		r.omitUnansweredWrites()
 	}
@@ -204,9 +211,14 @@ func (c *Coordinator) checkTargetRegion(r *recovery, regionName string) error {
 }
 
 // sealReplicas seals every reachable replica, waits out the old owners' leases, and chooses each fork and candidate.
-func (c *Coordinator) sealReplicas(task *eventloop.Task, recoveries []*recovery) {
+// It passes the recoveries that wait for a late node to detach, and continues without them.
+func (c *Coordinator) sealReplicas(task *eventloop.Task, recoveries []*recovery, detach func(late []*recovery)) {
 	for pending := listPending(recoveries); len(pending) > 0; {
-		c.sendSeals(task, pending)
+		c.startSeals(pending)
+		var late []*recovery
+		if pending, late = splitBySeals(task, pending); len(late) > 0 {
+			detach(late)
+		}
 		var leaseRemaining time.Duration
 		var ended []*recovery
 		pending = slices.DeleteFunc(pending, func(r *recovery) bool {
@@ -253,31 +265,44 @@ func (c *Coordinator) chooseForkAndCandidate(r *recovery) error {
 	return c.chooseCandidate(r)
 }
 
-func (c *Coordinator) sendSeals(task *eventloop.Task, recoveries []*recovery) {
-	now := c.getTime()
+// startSeals calls the replicas of each recovery that has no sealRound.
+func (c *Coordinator) startSeals(recoveries []*recovery) {
+	now, round := c.getTime(), &sealRound{pendingCallCounts: map[*recovery]int{}}
 	var batches nodeBatches[*recovery]
 	for _, r := range recoveries {
-		r.replicas, r.hasSentSeals = nil, true
+		if r.sealRound != nil {
+			continue
+		}
+		r.replicas, r.hasSentSeals, r.sealRound = nil, true, round
 		for _, name := range r.record.ListNodes() {
 			if n := c.nodes[name]; n.isReachable(now) && (r.needsSeal(name) || r.isRestartedOwner(n)) {
 				batches.addItem(n, r)
+				round.pendingCallCounts[r]++
 			}
 		}
 	}
-	batches.runBatches(task, func(task *eventloop.Task, n *node, items []*recovery) {
-		member, request := n.getMember(), &wire.SealRequest{IsPreview: items[0].isPreview}
-		for _, r := range items {
-			request.Records = append(request.Records, r.record)
-			request.StoresMirrorTail = request.StoresMirrorTail || r.mustStoreMirrorTail()
+	for _, n := range batches.nodes {
+		c.SpawnTask(func(task *eventloop.Task) {
+			c.sealNode(task, n, batches.items[n])
+			round.finishCall(batches.items[n])
+		})
+	}
+}
+
+// sealNode adds the answers of n to the replicas of items.
+func (c *Coordinator) sealNode(task *eventloop.Task, n *node, items []*recovery) {
+	member, request := n.getMember(), &wire.SealRequest{IsPreview: items[0].isPreview}
+	for _, r := range items {
+		request.Records = append(request.Records, r.record)
+		request.StoresMirrorTail = request.StoresMirrorTail || r.mustStoreMirrorTail()
+	}
+	for index, result := range c.callSeal(task, n, request, getSealTimeout(request)) {
+		if result.IsSuperseded || len(result.Ranges) == 0 {
+			items[index].err = c.createSupersededError(n, items[index])
+		} else {
+			items[index].replicas = append(items[index].replicas, &sealedReplica{member: member, SealResult: result})
 		}
-		for index, result := range c.callSeal(task, n, request, getSealTimeout(request)) {
-			if result.IsSuperseded || len(result.Ranges) == 0 {
-				items[index].err = c.createSupersededError(n, items[index])
-			} else {
-				items[index].replicas = append(items[index].replicas, &sealedReplica{member: member, SealResult: result})
-			}
-		}
-	})
+	}
 }
 
 // mustStoreMirrorTail reports whether the mirror's seal makes its tail durable. A handover then needs no

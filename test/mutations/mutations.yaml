@@ -2417,8 +2417,8 @@
   test: TestSlowOwnerHandoverWaitsForNeitherDiskNorLease
   edits:
     - file: internal/coordinator/recovery.go
-      old: "\t\tc.sendSeals(task, pending)\n"
-      new: "\t\tc.fenceOldOwners(task, slices.Clone(pending), sealTimeout)\n\t\tc.sendSeals(task, pending)\n"
+      old: "\t\tc.startSeals(pending)\n"
+      new: "\t\tc.fenceOldOwners(task, slices.Clone(pending), sealTimeout)\n\t\tc.startSeals(pending)\n"
 - name: fenced-owner-answers
   rule: An owner that is fenced in memory answers nothing
   test: TestSlowOwnerHandoverWaitsForNeitherDiskNorLease
