@@ -1,4 +1,4 @@
-# A clean restart counted a breach for a write that was never answered
+# A slow takeover reported false breaches of the loss window
 
 **Found by** an independent test of the fixes for transfers. a044907 does not have it.
 
