@@ -639,6 +639,13 @@
     - file: internal/replication/seal.go
       old: "bufferedRecords := g.transfer.TakeTailBuffer()"
       new: "bufferedRecords := g.transfer.TakeTailBuffer()\n\tg.transfer.StoreSealedTail(bufferedRecords)"
+- name: late-report-counts-as-timely
+  rule: A new owner counts a breach for a tail that a follower has reported as stored only after the loss window
+  test: TestSlowTakeoverCountsABreachForALateTail
+  edits:
+    - file: internal/replication/inherited_lag.go
+      old: "report.receiveTime) > LossWindow"
+      new: "report.receiveTime) < 0"
 - name: old-reply-ends-offer
   rule: Only a reply that covers a tail's end ends its offer
   test: TestReplyToAnOldTailOfferKeepsTheNewOne
