@@ -73,3 +73,6 @@ One run with the defaults. `check` found no violation.
 | Another region is cut off and killed 35 s later, with the active controller | 1,333 | **55.2**; 962 had a new owner after 12.3 | Four survivors had stalled disks meanwhile |
 
 The failover lost 3,194 acknowledged writes, and reported them. The worst lag was 10.1 s, after handovers from stalled disks.
+
+## Questions after the changes, written before the runs
+4. What does the whole fleet carry now, what does each change gain by itself, and what is the next wait? A quarter alone gets better machines, whose disks do not stall, so it would not show the waits above.

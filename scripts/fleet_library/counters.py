@@ -25,9 +25,7 @@ def read_machine_counters() -> dict[str, float]:
     """Returns the counters of the busiest network interface and disk."""
     counters: dict[str, float] = defaultdict(float)
     for line in Path("/proc/net/dev").read_text().splitlines()[2:]:
-        fields = line.partition(":")[2].split()
-        if int(fields[8]) > counters["sent_bytes"]:
-            counters.update(sent_bytes=int(fields[8]), sent_packets=int(fields[9]))
+        counters["sent_bytes"] = max(counters["sent_bytes"], int(line.partition(":")[2].split()[8]))
     for fields in map(str.split, Path("/proc/diskstats").read_text().splitlines()):
         if int(fields[12]) / 1000 > counters["disk_busy_seconds"]:
             counters.update(disk_busy_seconds=int(fields[12]) / 1000, disk_requests=int(fields[3]) + int(fields[7]))
