@@ -388,7 +388,7 @@
 # The lease.
 - name: no-lease-wait
   rule: Recovery waits until the old owner's leases have expired
-  test: TestSeeds
+  test: TestSlowOwnerStopsBeforeFastFollowersFenceIt
   edits:
     - file: internal/coordinator/recovery.go
       old: "r.choice.leaseRemaining == 0"
