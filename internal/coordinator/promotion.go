@@ -189,9 +189,12 @@ func (c *Coordinator) fenceOldOwners(
 
 // stopExpiredOwners fences the old owners whose leases have expired, and does not wait for them. One with a
 // stalled disk requests no lease, and so hears of no seal. Once stopped, it closes its clients' connections,
-// and tells its mirror which writes it has not answered.
+// and tells its mirror which writes it has not answered. An intact owner that is sealed has stopped already,
+// and its recovery may have left a remote follower unsealed.
 func (c *Coordinator) stopExpiredOwners(recoveries []*recovery) {
-	recoveries = slices.DeleteFunc(recoveries, func(r *recovery) bool { return r.isPreview || !r.cause.skipsOwnerSeal() })
+	recoveries = slices.DeleteFunc(recoveries, func(r *recovery) bool {
+		return r.isPreview || !r.cause.skipsOwnerSeal() || r.choice.intactOwner != nil
+	})
 	if len(recoveries) > 0 {
 		c.SpawnTask(func(task *eventloop.Task) { c.fenceOldOwners(task, recoveries, sealTimeout) })
 	}
