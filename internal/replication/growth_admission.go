@@ -30,8 +30,13 @@ type writeGrowth struct {
 	isRefused bool
 	// growthBytes is what a trim or write-zeroes adds to a replica, index included, once effect is known.
 	growthBytes uint64
-	// oldestSequence is at most that of each version that an overwrite replaces.
+	// oldestSequence is at most that of each version that an overwrite or a reduction replaces.
 	oldestSequence store.Sequence
+}
+
+// addsNoBlock reports whether the write is known to free at least as much as it stores.
+func (g writeGrowth) addsNoBlock() bool {
+	return g.effect == effectOverwrite || g.effect == effectReduction
 }
 
 // getRequiredBytes returns the space that w needs in a replica.
@@ -141,14 +146,14 @@ func (o *owner) lookUpEffect(w *write) {
 	}
 	g, volume := o.group, w.record.Volume
 	block, blockCount := w.record.Offset/store.BlockSizeBytes, uint64(len(w.record.Checksums))
-	pinnedEnd, end := g.getLastSnapshotPin(), g.end
+	end := g.end
 	var oldestSequence store.Sequence
 	g.queueBlockingRead(0, func() (err error) {
 		oldestSequence, err = g.engine.store.FindOldestSequence(g.id, volume, block, blockCount, end)
 		return err
 	}, func(err error) {
 		w.growth.effect = effectGrowth
-		if err == nil && oldestSequence > pinnedEnd {
+		if err == nil && oldestSequence > g.getLastSnapshotPin() {
 			w.growth.effect, w.growth.oldestSequence = effectOverwrite, oldestSequence
 		}
 		o.scheduleAdmission()

@@ -1,6 +1,10 @@
 package replication
 
-import "github.com/epochvol/epochvol/internal/store"
+import (
+	"time"
+
+	"github.com/epochvol/epochvol/internal/store"
+)
 
 // An overwrite on the owner is new data on a witness that lacks the older version.
 
@@ -17,7 +21,7 @@ func (s *stream) getFreeableStart() (start store.Sequence) {
 
 // isOverwriteOnFollower reports whether w frees as much as it stores on the follower.
 func (s *stream) isOverwriteOnFollower(w *write) bool {
-	return w.growth.effect == effectOverwrite && w.growth.oldestSequence > s.getFreeableStart()
+	return w.growth.addsNoBlock() && w.growth.oldestSequence > s.getFreeableStart()
 }
 
 // takesOverwrite reports whether the follower's limit does not apply to w: w would extend its last
@@ -26,6 +30,26 @@ func (s *stream) takesOverwrite(w *write) bool {
 	if !s.isOverwriteOnFollower(w) || s.peer.space.GetOverwriteBytes() == 0 || s.peer.space.GetIsEvicting() {
 		return false
 	}
-	isAtEnd := s.isFlowing() && s.hasConfirmation && s.end >= s.owner.logStart
+	return s.isFlowing() && s.canExtendRangeWithVersions(w)
+}
+
+// canExtendRangeWithVersions reports whether the retained log continues the follower's last range,
+// and that range begins before every version that w replaces.
+func (s *stream) canExtendRangeWithVersions(w *write) bool {
+	isAtEnd := s.hasConfirmation && s.end >= s.owner.logStart
 	return isAtEnd && w.growth.oldestSequence > store.Sequence(s.rangeBounds[len(s.rangeBounds)-2])
+}
+
+// willTakeOverwrite reports whether the follower takes w once it has the records that it has refused.
+// If no other follower confirms those, it must store them beyond its limit (space_reserve.go).
+// It accepts a nil stream.
+func (s *stream) willTakeOverwrite(w *write, now time.Duration) bool {
+	if !s.hasLease(now) || s.isFlowing() || !s.canExtendRangeWithVersions(w) {
+		return false
+	}
+	o, requiredBytes := s.owner, w.getRequiredBytes()
+	if s.end < o.confirmed || s.end == o.appended {
+		return false
+	}
+	return max(requiredBytes, uint64(len(o.getEntry(s.end+1).record.Data))) <= s.peer.space.GetOverwriteBytes()
 }

@@ -164,7 +164,7 @@ func (o *owner) lookUpZeroingEffect(w *write) {
 		case growthBytes == 0:
 			w.growth = writeGrowth{effect: effectOverwrite, oldestSequence: 1}
 		default:
-			w.growth = writeGrowth{effect: effectReduction}
+			w.growth = writeGrowth{effect: effectReduction, oldestSequence: 1}
 		}
 		o.scheduleAdmission()
 	})

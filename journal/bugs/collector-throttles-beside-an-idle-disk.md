@@ -6,7 +6,7 @@
 
 **Fix.** The holder of the mutex plans the victims and installs the copies (`collection_queue.go`), and another caller reads the tables ahead. A burst borrows the soft reserves (`space_loan.go`), at a falling rate (`space_pacing.go`). [Garbage collection in a burst](../collector-burst.md) has the measurements.
 
-**Bugs in the first fix.** Reading it showed that planned victims did not end a blocked state, so the store could stay exhausted and report `SpaceFull`. `TestPlannedVictimEndsExhaustion` shows it. The loop that starts the further collectors also ran forever if collection caught up between two checks, which hung the engine. It now fixes its count in advance. That race has no test.
+**Bugs in the first fix.** Reading it showed that planned victims did not end a blocked state, so the store could stay exhausted and report `SpaceFull`. `TestPlannedVictimEndsExhaustion` shows it. It also [hung the engine](collector-spawns-tasks-without-end.md).
 
 **Tests.** `TestCollectionRunsDuringARequestOfTheIndexStep`, `TestQueuedCopiesSurvivePowerLoss`, `TestBurstBorrowsSpaceAndCollectionRepaysIt`.
 

@@ -3654,8 +3654,22 @@
   test: TestFastestGrowthIsRefusedFirst
   edits:
     - file: internal/replication/growth_admission.go
-      old: "g.getLastSnapshotPin(), g.end"
-      new: "store.Sequence(0), g.end"
+      old: "oldestSequence > g.getLastSnapshotPin()"
+      new: "oldestSequence > 0"
+- name: reduction-needs-the-reserve
+  rule: A zeroing that frees blocks may use a standby's space for overwrites
+  test: TestUnalignedZeroingFreesSpaceBeyondTheUsableSpace
+  edits:
+    - file: internal/replication/zeroing.go
+      old: "effectReduction, oldestSequence: 1"
+      new: "effectReduction"
+- name: overwrite-fails-behind-refused-record
+  rule: An overwrite waits while the standby must still store a refused record
+  test: TestOverwriteWaitsForARecordThatTheStandbyHasRefused
+  edits:
+    - file: internal/replication/space_admission.go
+      old: "state == store.SpaceFull && o.standby"
+      new: "false && o.standby"
 - name: fetch-takes-reserve-at-once
   rule: A fetch uses a follower's reserve only after the owners have stopped counting on it
   package: ./internal/replication

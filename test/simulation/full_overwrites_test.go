@@ -147,6 +147,35 @@ func TestStandbyAtItsLimitStoresTheRecordThatItHasMissed(t *testing.T) {
 	})
 }
 
+// Both followers refuse an admitted write of new blocks. The standby then loses its reserve, so it
+// stores that write only after the overwrite's refusal would be due.
+func TestOverwriteWaitsForARecordThatTheStandbyHasRefused(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.faults.allowsFullDisk = true
+		c.useLargeGroup(5)
+		c.connectToOwner()
+		c.writeBlocks(0)
+		c.fillNodeExactly(c.standby, 88)
+		c.fillNodeExactly(c.witness, 107)
+		c.task.SleepFor(lossWindow)
+		c.blockRemoteLog()
+		// The write exceeds the owner's share of the reserve, and fits in the space for overwrites.
+		growth := c.submitRequest(c.connection, nbd.Request{
+			Command: nbd.CommandWrite, Offset: store.BlockSizeBytes, Length: uint32(min(c.capacityBytes/128, maxVolumeBytes-store.BlockSizeBytes)),
+		})
+		c.fillNodeExactly(c.standby, 99)
+		c.blockSessions(nil)
+		c.task.SleepFor(500 * time.Millisecond)
+		overwrite := c.submitWrite(c.connection, 0)
+		c.task.SleepFor(500 * time.Millisecond)
+		c.fillNodeExactly(c.standby, 100)
+		if c.hasWholeLog(c.standby) {
+			c.reportFailure("the scenario needs a standby that has refused a record")
+		}
+		c.requireNoRefusal(c.countRefusals(growth, overwrite))
+	})
+}
+
 func TestOverwriteOnAFullStandbyIsAcknowledgedBeforeItsConfirmation(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		c.faults.allowsFullDisk = true

@@ -263,5 +263,8 @@ func (e *endpoint) receivePacket(data []byte, savedBytes int) {
 		return
 	}
 	message.SavedBytes = savedBytes
-	i.PostCallback(func() { i.engine.HandleMessage(e, message) })
+	i.PostCallback(func() {
+		i.observeSpaceReport(e.remote, data)
+		i.engine.HandleMessage(e, message)
+	})
 }

@@ -33,6 +33,8 @@ type node struct {
 
 	// fullDiskCount is the number of faults that keep the store full.
 	fullDiskCount int
+	// fillPeaks have descending excessBytes, and ascending times.
+	fillPeaks []fillPeak
 
 	backups       []diskBackup
 	diskWrites    []diskWrite
@@ -79,6 +81,8 @@ type instance struct {
 	drillSequences map[uint64]uint64
 	// sealedCopyEpochs are those whose seal the instance has answered with a range from the first write.
 	sealedCopyEpochs []*epochModel
+	// spaceReports has the last report that the process has received from each node.
+	spaceReports map[*node]*wire.FollowerSpace
 }
 
 type decodedMetadata struct {

@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/store"
@@ -17,11 +19,41 @@ import (
 // engine's constant, which a defect could change.
 const minRefusalPercent = 90
 
+// fillPeak is the result of getExcessBytes at a time.
+type fillPeak struct {
+	time        time.Duration
+	excessBytes int64
+}
+
+// getExcessBytes returns how far the live bytes exceed the documented limit of overwrites. It can be negative.
+func (i *instance) getExcessBytes() int64 {
+	usage := i.store.GetUsage()
+	return int64(usage.LiveBytes) - int64(usage.UsableBytes+usage.CapacityBytes/64)
+}
+
 // observeFill runs after each change of the store.
 func (i *instance) observeFill() {
 	s := i.simulation
 	if s.faults.allowsFullDisk && i.isFullWith(0) {
 		s.extendFault(&s.faults.fullUntil[i.node.index], lossWindow)
+		peak := fillPeak{s.now, i.getExcessBytes()}
+		isSuperseded := func(earlier fillPeak) bool { return earlier.excessBytes <= peak.excessBytes }
+		i.node.fillPeaks = append(slices.DeleteFunc(i.node.fillPeaks, isSuperseded), peak)
+	}
+}
+
+// observeSpaceReport precedes the engine's handling of each message.
+func (i *instance) observeSpaceReport(from *endpoint, data []byte) {
+	s := i.simulation
+	if !s.faults.allowsFullDisk || from.isOpener {
+		return
+	}
+	header := s.decodeHeader(data)
+	if space := cmp.Or(header.GetLogReply().GetSpace(), header.GetLeaseGrant().GetSpace()); space != nil {
+		if i.spaceReports == nil {
+			i.spaceReports = map[*node]*wire.FollowerSpace{}
+		}
+		i.spaceReports[from.node] = space
 	}
 }
 
@@ -44,7 +76,7 @@ func (o *operation) getStoredBytes() uint64 {
 func (i *instance) checkSpaceRefusal(o *operation) error {
 	s, record := i.simulation, o.connection.group.record
 	isFull := func(name string) bool { return s.findNode(name).isFullFor(o) }
-	isOverfull := func(name string) bool { return s.findNode(name).isOverfullFor(o) }
+	isOverfull := func(name string) bool { return i.mayFindOverfull(s.findNode(name), o) }
 	switch {
 	case !s.faults.allowsFullDisk || !slices.ContainsFunc(record.ListNodes(), isFull) && !isFull(i.name):
 		return errors.New("no node of its group is full" + i.describeFills(o))
@@ -62,12 +94,17 @@ func (n *node) isFullFor(o *operation) bool {
 	return s.now < s.faults.fullUntil[n.index] || n.instance != nil && n.instance.isFullWith(o.getStoredBytes())
 }
 
-func (n *node) isOverfullFor(o *operation) bool {
-	if n.instance == nil {
-		return false
+// mayFindOverfull reports whether o exceeds n's limit of overwrites now, or did so within lossWindow
+// while the owner i has received no report of more space.
+func (i *instance) mayFindOverfull(n *node, o *operation) bool {
+	storedBytes := int64(o.getStoredBytes())
+	if n.instance != nil && n.instance.getExcessBytes()+storedBytes > 0 {
+		return true
 	}
-	usage := n.instance.store.GetUsage()
-	return usage.LiveBytes+o.getStoredBytes() > usage.UsableBytes+usage.CapacityBytes/64
+	report := i.spaceReports[n]
+	return report != nil && report.OverwriteBytes < o.getStoredBytes() && slices.ContainsFunc(n.fillPeaks, func(peak fillPeak) bool {
+		return i.simulation.now-peak.time < lossWindow && peak.excessBytes+storedBytes > 0
+	})
 }
 
 // mayStoreInHole reports whether o covers a block that has had no data of its own at some time since its submission.

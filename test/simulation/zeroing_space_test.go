@@ -93,6 +93,22 @@ func TestOverlappingTrimsSucceedOnAFullOwner(t *testing.T) {
 	})
 }
 
+// The followers have no reserve left, but they have the space for overwrites.
+func TestUnalignedZeroingFreesSpaceBeyondTheUsableSpace(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.faults.allowsFullDisk = true
+		volumes := c.useLargeGroup(30)
+		c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
+		c.task.SleepFor(lossWindow)
+		for _, n := range c.nodes {
+			c.fillNodeExactly(n, 100)
+		}
+		c.task.SleepFor(lossWindow)
+		c.requireNoRefusal(c.zeroRangesOfVolumes(volumes, sectorBytes, maxVolumeBytes-2*sectorBytes, maxVolumeBytes))
+		c.waitUntilStoredBytes(uint64(len(volumes)) * 2 * store.BlockSizeBytes)
+	})
+}
+
 func TestUnalignedZeroingFreesSpaceWhenEveryNodeIsFull(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		c.faults.allowsFullDisk = true
