@@ -36,6 +36,20 @@ An overloaded node's demand is unknown, since its clients wait. So it sheds a st
 - A node remembers the share that it was to keep, and that limit rises by 3% a minute. An absolute limit was rejected, because one from a burst permits everything at the steady load.
 - The search for hot nodes skips a mirror with a long delay. The old rule took five groups from the only fast machine of an overloaded region, since only that one carried its load.
 
+## Steps without need
+On 48 machines, the fill and the steady load caused up to 10 handovers a second. Groups did not move back and forth: 3 of 210 and 4 of 192 logged batches began with a volume that had already moved. Instead most machines had a few seconds of 9 to 16 ms beside a median of 4 or 5, and one step then moved up to 31 of their 83 groups.
+
+The table filters the logged steps of two runs by their excess delay. It is no replay: a step that is omitted could occur later.
+
+| Least excess | Groups, first run | Nodes | Groups, second run | Nodes |
+|---|---|---|---|---|
+| 5 ms | 1,226 | 36 | 1,203 | 35 |
+| 8 ms | 927 | 31 | 770 | 28 |
+| **12 ms** | 552 | 23 | 435 | 20 |
+| 15 ms | 370 | 19 | 312 | 15 |
+
+A step within seconds therefore needs 12 ms. The model's slow machine has about 14 ms in a burst, and still carries 99.4% with a ratio of 1.07. A smaller excess still [predicts a slow burst](#what-the-steady-load-predicts) if it lasts, so it causes a step once the mean delay shows it. A minimum time between two moves of a group was not built, since it would have prevented 2% of them.
+
 ## The way back
 A node that has shed everything leaves 15 peers with 3% more each, so none becomes hot, and the first version never used that node again. It now takes back up to 5% a minute while its mean delay is at most the region's median.
 

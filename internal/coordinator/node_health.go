@@ -23,6 +23,8 @@ type nodeHealth struct {
 	isCommitting         bool
 	// Until severeEndTime, the node's delay is that of a severe fault, which only a verdict treats.
 	severeEndTime time.Duration
+	// postponedOutlier began the last series of outliers whose verdict a step of shedding postponed.
+	postponedOutlier *health.Sample
 	// lastFailureTime is lastUnhealthyTime without the times in which the node was only slow.
 	lastFailureTime   time.Duration
 	lastUnhealthyTime time.Duration
@@ -132,20 +134,32 @@ func (c *Coordinator) updateHealth(n *node, now time.Duration) {
 	case verdict == health.Healthy:
 		c.commitVerdict(n, verdict)
 	default:
-		c.handleOutlier(n, verdict, isSevere, health.CanAddSlowNode(slowCount+probationCount, len(n.region.nodes)), now)
+		canSpareNode := health.CanAddSlowNode(slowCount+probationCount, len(n.region.nodes))
+		c.handleOutlier(n, verdict, peers, isSevere, canSpareNode, now)
 	}
 }
 
 // handleOutlier takes from n, which has long been an outlier, a part of its load or all of it.
 // canSpareNode is false if too many nodes of its region are slow or on probation.
-func (c *Coordinator) handleOutlier(n *node, verdict health.Cause, isSevere, canSpareNode bool, now time.Duration) {
+func (c *Coordinator) handleOutlier(
+	n *node, verdict health.Cause, peers []*health.Sample, isSevere, canSpareNode bool, now time.Duration,
+) {
 	observer := placementObserver{coordinator: c, now: now}
 	if isSevere && !canSpareNode {
 		n.region.endProbations(now) // The load of the groups that then return may be the cause.
 	}
-	// The rule for disks already allows for a node's own load.
-	isRelieved := isSevere && verdict != health.DiskSlow && c.fleet.RelieveOverload(n.record.Name, now, observer) ||
-		!isSevere && c.fleet.RelieveOutlier(n.record.Name, now, observer)
+	isRelieved := false
+	switch firstOutlier := n.health.tracker.GetFirstOutlier(); {
+	case isSevere:
+		// The rule for disks already allows for a node's own load.
+		isRelieved = verdict != health.DiskSlow && c.fleet.RelieveOverload(n.record.Name, now, observer)
+	case n.health.postponedOutlier != firstOutlier:
+		// Two steps take most of the work that can leave, so a node that remains an outlier has a fault.
+		n.health.postponedOutlier = firstOutlier
+		mayBeOverloaded := health.ArePeersBusy(peers) ||
+			verdict != health.DiskSlow && c.fleet.HasExcessWork(n.record.Name, now, observer)
+		isRelieved = mayBeOverloaded && c.fleet.RelieveOutlier(n.record.Name, now, observer)
+	}
 	if isRelieved {
 		n.health.tracker.ResetEvidence()
 	} else if isSevere || canSpareNode {

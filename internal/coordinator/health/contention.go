@@ -16,13 +16,18 @@ const (
 	minBusyRoundTrip = time.Millisecond
 )
 
+// ArePeersBusy reports whether the median peer lacks the spare CPU time for another node's load.
+func ArePeersBusy(peers []*Sample) bool {
+	return getMedian(peers, (*Sample).getRunShare) < minSpareRunShare ||
+		getMedian(peers, (*Sample).getLocalRoundTrip) >= minBusyRoundTrip
+}
+
 // getContentionAllowance returns the delay that a node's lack of CPU time excuses, which is 0 if
 // its peers can take its load.
 func getContentionAllowance(sample *Sample, peers []*Sample) time.Duration {
-	usualShare := getMedian(peers, (*Sample).getRunShare)
-	arePeersBusy := usualShare < minSpareRunShare || getMedian(peers, (*Sample).getLocalRoundTrip) >= minBusyRoundTrip
-	if !arePeersBusy && !sample.HasRelievedPeer {
+	if !ArePeersBusy(peers) && !sample.HasRelievedPeer {
 		return 0
 	}
+	usualShare := getMedian(peers, (*Sample).getRunShare)
 	return time.Duration(max(0, usualShare-sample.RunShare) * float64(delayPerRunShare))
 }

@@ -56,6 +56,8 @@ type node struct {
 	reservedWitnessBytes int64
 	departures
 	shedding
+	// saturation is the last shedding by RelieveOverload.
+	saturation shedding
 	// delayEvidence is the sum that minDelayEvidence describes.
 	delayEvidence float64
 	meanDelay     time.Duration

@@ -14,6 +14,8 @@ const (
 	delaySearchInterval = time.Second
 	// A node sheds once its excess delays in consecutive searches add up to minDelayEvidence usual delays.
 	minDelayEvidence = 2
+	// A smaller excess than minUrgentDelayExcess causes a step only once the mean delay shows it too.
+	minUrgentDelayExcess = 12 * time.Millisecond
 	// A mean delay covers about meanDelaySearchCount searches. A stall counts as maxAveragedDelayFactor usual delays.
 	meanDelaySearchCount, maxAveragedDelayFactor = 30, 3
 	// stepInterval covers a handover, and the samples that show its effect.
@@ -28,6 +30,8 @@ const (
 	loadSharePerMinute = 0.03
 	// urgentDuration exceeds the time that a health.Tracker needs for its next verdict.
 	urgentDuration = 10 * time.Second
+	// For saturationExpiry after RelieveOverload, a node refuses the excess of another such node.
+	saturationExpiry = 10 * time.Minute
 )
 
 // shedding is a node's last reaction to its delay.
@@ -38,6 +42,8 @@ type shedding struct {
 	keptLoadShare float64
 	// hasGroupsToShed means that the last step found groups that can leave, now or once their mirrors have room.
 	hasGroupsToShed bool
+	// hadExcessWork means that the node was above its share before the last step.
+	hadExcessWork bool
 }
 
 // getMaxLoadShare keeps a node from taking back the load that it could not carry.
@@ -71,7 +77,8 @@ func (b *Batch) searchDelayedNodes(now time.Duration) {
 				continue
 			}
 			n.delayEvidence += float64(n.Delay-usualDelay) / float64(usualDelay)
-			if n.delayEvidence < minDelayEvidence || n.hasShedWithin(stepInterval, now) {
+			isWorthPauses := n.Delay-usualDelay >= minUrgentDelayExcess || health.IsDelayLonger(n.meanDelay, usualDelay)
+			if n.delayEvidence < minDelayEvidence || !isWorthPauses || n.hasShedWithin(stepInterval, now) {
 				continue
 			}
 			if s == nil {
@@ -98,7 +105,7 @@ func (s *workSearch) isHandingOver(n *candidate) bool {
 
 // shedStep hands one step of the work of n, and at least its excess, to mirrors with shorter delays.
 func (s *workSearch) shedStep(n *candidate) {
-	formerWork := s.work[n]
+	formerWork, hadExcessWork := s.work[n], s.isAboveShare(n, minExcessWork/2)
 	step := min(maxStepShare, stepShare*max(0, float64(n.Delay)/float64(max(s.usualDelay, 1))-1))
 	plan := handoverPlan{targetWork: min((1-step)*formerWork, relievedFactor*s.shares[n])}
 	plan.minWork = plan.targetWork - step*formerWork
@@ -117,10 +124,20 @@ func (s *workSearch) shedStep(n *candidate) {
 	s.recordShedding(n, plan.targetWork)
 	s.recordRelief(n, "long_delay", formerWork, groupCount)
 	n.hasGroupsToShed = groupCount > 0 || isLimited
+	n.hadExcessWork = hadExcessWork
 }
 
 func (s *workSearch) recordShedding(n *candidate, keptWork float64) {
 	n.shedding = shedding{hasShed: true, shedTime: s.now, keptLoadShare: keptWork / s.shares[n]}
+}
+
+// HasExcessWork reports whether the node called name is above its share, or was so before a step
+// whose effect its samples do not show yet.
+func (f *Fleet) HasExcessWork(name string, now time.Duration, observer Observer) bool {
+	b := f.NewBatch(observer)
+	n := b.candidates[name]
+	return n.hadExcessWork && n.hasShedWithin(stepInterval, now) ||
+		b.newWorkSearch(n.record.Region, now, false).isAboveShare(n, minExcessWork/2)
 }
 
 // RelieveOutlier is called for a node that appears slow but still does most of its work. It reports
@@ -152,9 +169,15 @@ func (f *Fleet) RelieveOverload(name string, now time.Duration, observer Observe
 	s.countReturns(n)
 	groupCount, isLimited := s.selectHandovers(n, handoverPlan{
 		targetWork: relievedFactor * s.shares[n],
-		getLimit:   func(mirror *candidate) float64 { return s.shares[mirror] * mirror.getMaxLoadShare(now) },
+		getLimit: func(mirror *candidate) float64 {
+			if !mirror.saturation.hasShedWithin(saturationExpiry, now) {
+				return math.Inf(1)
+			}
+			return s.shares[mirror] * mirror.saturation.getMaxLoadShare(now)
+		},
 	})
 	s.recordShedding(n, min(s.work[n], formerWork/hotFactor))
+	n.saturation = n.shedding
 	s.recordRelief(n, "outlier", formerWork, groupCount)
 	return s.work[n] < formerWork || isLimited
 }
