@@ -4753,8 +4753,8 @@
   test: TestNodeWithStealKeepsItsGroupsInAnOverloadedRegion
   edits:
     - file: internal/coordinator/health/contention.go
-      old: "!arePeersBusy && !sample.HasRelievedPeer"
-      new: "arePeersBusy || !sample.HasRelievedPeer"
+      old: "!ArePeersBusy(peers) && !sample.HasRelievedPeer"
+      new: "ArePeersBusy(peers) || !sample.HasRelievedPeer"
 - name: probation-spares-second-node
   rule: A node on probation counts for the limit of slow nodes
   package: ./internal/coordinator
@@ -4763,6 +4763,14 @@
     - file: internal/coordinator/node_health.go
       old: "probationCount++"
       new: "probationCount += 0"
+- name: shedding-postpones-verdict-without-limit
+  rule: Shedding postpones the verdict of a mild outlier only once
+  package: ./internal/coordinator
+  test: TestMildFaultOfABusyNodeGetsItsVerdictInBoundedTime
+  edits:
+    - file: internal/coordinator/node_health.go
+      old: "n.health.postponedOutlier = firstOutlier"
+      new: "n.health.postponedOutlier = nil"
 - name: steal-empties-second-node
   rule: A node with CPU steal keeps its groups while another node of its region is on probation
   test: TestStealEmptiesOnlyOneNodeOfARegion
