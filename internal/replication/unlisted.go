@@ -28,6 +28,15 @@ func (g *group) relistGroup(next *wire.GroupRecord) {
 	record := proto.CloneOf(g.metadata.UnlistedRecord)
 	record.Revision, g.metadata.UnlistedRecord = 0, nil
 	g.setRecord(record)
+	g.engine.scheduler.PostCallback(g.requestStreamStart) // The caller may be handling a message of that session.
+}
+
+// requestStreamStart closes the owner's log session unless it has started the group's stream. An owner that
+// never saw the group unlisted would otherwise keep sending records that the node ignores.
+func (g *group) requestStreamStart() {
+	if owner := g.engine.peers[g.metadata.Record.GetOwner().GetNode()]; owner != nil && g.inbound.receiver == nil {
+		g.engine.closeLink(owner.accepted[LaneLog])
+	}
 }
 
 // isUnlisted accepts a nil group.
