@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 func (c *scenario) listVolumeAs(caller, name string) error {
@@ -32,6 +34,7 @@ func TestVolumeOfAnUnlistedGroupIsNotReportedAsAbsent(t *testing.T) {
 		key := quorum.GetGroupKey(uint64(c.group.id))
 		record := c.quorum.values[key]
 		delete(c.quorum.values, key)
+		c.advanceRevision()
 		c.electLeader(0)
 		for range 20 { // The first lookups precede the nodes' reports.
 			c.requireCode(c.listVolumeAs("", "first"), connect.CodeUnavailable)
@@ -53,6 +56,36 @@ func TestVolumeOfAnUnlistedGroupIsNotReportedAsAbsent(t *testing.T) {
 		_, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).ListSnapshots, &epochvolv1.ListSnapshotsRequest{Target: "volume:first"})
 		c.requireCode(err, connect.CodeUnavailable)
 		c.quorum.values[key] = record
+		c.advanceRevision()
+		c.electLeader(0)
+	})
+}
+
+// advanceRevision commits an empty change, so that the next leader sends each node a complete assignment.
+func (c *scenario) advanceRevision() { c.quorum.changes = append(c.quorum.changes, nil) }
+
+func TestRecordLostAtTheNodesRevisionIsNotReportedAsAbsent(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.callFaultPercent = 0
+		c.waitUntilTrue("the group's nodes have the last revision", func() bool {
+			c.updateVolume(&epochvolv1.UpdateVolumeRequest{Name: "first", Tenant: new(fmt.Sprint("tenant", c.group.record.Version))})
+			c.quorum.commitDelay = time.Second // Until the next leader has its snapshot.
+			c.task.SleepFor(500 * time.Millisecond)
+			c.quorum.commitDelay = 0
+			return c.quorum.values[quorum.GetGroupKey(uint64(c.group.id))].Revision == c.quorum.getRevision()
+		})
+		key := quorum.GetGroupKey(uint64(c.group.id))
+		record := c.quorum.values[key]
+		delete(c.quorum.values, key)
+		c.electLeader(0)
+		c.task.SleepFor(2 * time.Second)
+		err := c.listVolumeAs("", "first")
+		if connect.CodeOf(err) == connect.CodeUnavailable {
+			err = nil
+		}
+		knownissue.ExpectFailure(t, "A volume whose record a corrupt quorum hides can be reported as absent", err, `^not_found: `)
+		c.quorum.values[key] = record
+		c.advanceRevision()
 		c.electLeader(0)
 	})
 }
