@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"maps"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,7 +22,7 @@ import (
 // systemd-cryptsetup@. And that service may not be running. The watchdog's unit covers both.
 const (
 	watchdogUnitName = "epochvol-shutdown-watchdog.service"
-	// watchdogCallTimeout bounds one request to the host.
+	// watchdogCallTimeout bounds one request to a host.
 	watchdogCallTimeout = 30 * time.Second
 )
 
@@ -28,8 +30,11 @@ func newWatchdogCommand() *cobra.Command {
 	var stallTimeout time.Duration
 	command := newShutdownCommand("watch-shutdown", "Fail the I/O of stalled devices until "+attachmentUnitName+" has stopped",
 		func(ctx context.Context, devices map[uint64]*device.Device) error {
-			// Whatever fails, the devices must not outlast their server.
-			return errors.Join(resumeStoppedHost(), watchDevices(ctx, stallTimeout), disconnectDevices(ctx, devices))
+			var resumeErr error
+			if len(listUnservedDevices(ctx, devices, attach.ListHostDirectories())) > 0 {
+				resumeErr = resumeStoppedHost()
+			}
+			return errors.Join(resumeErr, watchDevices(ctx, devices, stallTimeout))
 		})
 	command.Flags().DurationVar(&stallTimeout, "stall-timeout", unmountTimeout, "how long a device may wait without any reply")
 	return command
@@ -71,23 +76,74 @@ func isHostStopped() bool {
 	return state == "inactive" || state == "failed"
 }
 
-// watchDevices returns once the host has stopped, or has not answered for stallTimeout.
-func watchDevices(ctx context.Context, stallTimeout time.Duration) error {
-	startTime := time.Now()
-	for replyTime := startTime; !isHostStopped() && clock.SleepFor(ctx, stopJobPollInterval); {
-		callContext, cancel := context.WithTimeout(ctx, watchdogCallTimeout)
-		var err error
-		if time.Since(startTime) < stallTimeout {
-			_, err = attach.ListAttachments(callContext, defaultAttachmentDirectory)
-		} else {
-			err = attach.EndStalledDevices(callContext, defaultAttachmentDirectory, stallTimeout)
+// watchDevices returns once epochvol-attach.service has stopped, and no probe is pending.
+//
+// Each host that answers ends its own stalled devices. A missing answer proves nothing about the other
+// devices, so each of those is disconnected only if a read of it has waited for stallTimeout.
+func watchDevices(ctx context.Context, devices map[uint64]*device.Device, stallTimeout time.Duration) error {
+	startTime, probes := time.Now(), map[uint64]*deviceProbe{}
+	var lastErr error
+	for isStopped := false; !isStopped || len(probes) > 0; {
+		wasStopped, directories := isStopped, attach.ListHostDirectories()
+		isStopped = isStopped || isHostStopped()
+		if time.Since(startTime) >= stallTimeout {
+			lastErr = cmp.Or(endStalledDevices(ctx, directories, stallTimeout), lastErr)
 		}
+		for _, unserved := range listUnservedDevices(ctx, devices, directories) {
+			switch probe := probes[unserved.Identity.ID]; {
+			case probe == nil && !wasStopped:
+				probes[unserved.Identity.ID] = startProbe(unserved)
+			case probe != nil && !probe.isDone.Load() && time.Since(probe.startTime) >= stallTimeout:
+				lastErr = cmp.Or(unserved.DisconnectNow(), lastErr)
+			}
+		}
+		if (!isStopped || len(probes) > 0) && !clock.SleepFor(ctx, stopJobPollInterval) {
+			break
+		}
+		maps.DeleteFunc(probes, func(_ uint64, probe *deviceProbe) bool { return probe.isDone.Load() })
+	}
+	return lastErr
+}
+
+// deviceProbe is one read of a device.
+type deviceProbe struct {
+	startTime time.Time
+	isDone    atomic.Bool
+}
+
+func startProbe(probed *device.Device) *deviceProbe {
+	probe := &deviceProbe{startTime: time.Now()}
+	go func() {
+		_ = probed.ReadFirstSector() // A device that fails its I/O blocks nothing.
+		probe.isDone.Store(true)
+	}()
+	return probe
+}
+
+func endStalledDevices(ctx context.Context, directories []string, stallTimeout time.Duration) (err error) {
+	for _, directory := range directories {
+		callContext, cancel := context.WithTimeout(ctx, watchdogCallTimeout)
+		err = errors.Join(err, attach.EndStalledDevices(callContext, directory, stallTimeout))
 		cancel()
-		if err == nil {
-			replyTime = time.Now()
-		} else if time.Since(replyTime) >= stallTimeout {
-			return fmt.Errorf("the host has not answered for %s: %w", stallTimeout, err)
+	}
+	return err
+}
+
+// listUnservedDevices returns the remaining devices that no answering host of directories lists.
+func listUnservedDevices(ctx context.Context, devices map[uint64]*device.Device, directories []string) (unserved []*device.Device) {
+	isListed := map[string]bool{}
+	for _, directory := range directories {
+		callContext, cancel := context.WithTimeout(ctx, watchdogCallTimeout)
+		statuses, _ := attach.ListAttachments(callContext, directory)
+		cancel()
+		for _, status := range statuses {
+			isListed[status.Device] = true
 		}
 	}
-	return nil
+	for _, listed := range devices {
+		if !isListed[listed.GetPath()] && !listed.IsRemoved() {
+			unserved = append(unserved, listed)
+		}
+	}
+	return unserved
 }

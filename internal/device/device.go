@@ -112,6 +112,21 @@ func (d *Device) RunWhileOpen(useDevice func() error) error {
 	return useDevice()
 }
 
+// ReadFirstSector bypasses the page cache, and discards the data. It waits uninterruptibly for the
+// server, so that process must not call it.
+func (d *Device) ReadFirstSector() error {
+	buffer, err := unix.Mmap(-1, 0, sectorBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return fmt.Errorf("allocate an aligned buffer for %s: %w", d.GetPath(), err)
+	}
+	file, err := os.OpenFile(d.GetPath(), os.O_RDONLY|unix.O_DIRECT, 0)
+	if err == nil {
+		_, err = file.Read(buffer)
+		err = errors.Join(err, file.Close())
+	}
+	return errors.Join(err, unix.Munmap(buffer))
+}
+
 // ReadSize returns the size in bytes that the kernel has.
 func (d *Device) ReadSize() (uint64, error) {
 	content, err := os.ReadFile(d.getAttributePath("size"))

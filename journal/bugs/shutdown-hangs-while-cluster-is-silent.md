@@ -8,7 +8,7 @@ An unmount also waited without end if `epochvol-attach` had been stopped earlier
 **Cause.** Only the stop of `epochvol-attach` failed the devices' I/O. `systemd-cryptsetup@` precedes that stop and has no timeout, and a stopped unit has no stop.
 
 **Fix.** `epochvol-shutdown-watchdog.service` has no order with those units, so its stop begins with the shutdown. It starts a stopped host again, and queues its stop.
-After 3 minutes it makes the host end each device that has had no reply for that long.
+After 3 minutes it makes the host end each device that has had no reply for that long. A [later fix](watchdog-disconnects-healthy-devices.md) covers the devices without a host.
 
 | Rejected option | Reason |
 |---|---|
