@@ -115,6 +115,7 @@ func decodeProgress(record *wire.GroupRecord, status *wire.GroupStatus, follower
 		progress.IsComplete, progress.IsCurrent = status.IsLearnerReady, status.IsLearnerReady
 	case role == Witness && state == Counted:
 		progress.IsComplete, progress.IsCurrent = status.IsWitnessComplete, status.IsWitnessCurrent
+		progress.IsOutOfSpace = status.WitnessBackfill.GetIsOutOfSpace()
 		progress.IsReleased = status.IsStandbyCurrent && (status.IsStandbyComplete || !status.IsWitnessNeeded)
 	case role == Mirror && state == Counted:
 		progress.IsComplete, progress.IsCurrent = status.IsMirrorComplete, status.IsMirrorSynchronized

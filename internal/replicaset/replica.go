@@ -94,6 +94,8 @@ type Progress struct {
 	IsEvictable bool
 	// IsEvicted means that the node has discarded the copy for lack of space.
 	IsEvicted bool
+	// IsOutOfSpace means that a witness's node has no room to complete its copy.
+	IsOutOfSpace bool
 	// CompleteEnd is the sequence through which a standby that the owner hears holds the group.
 	CompleteEnd uint64
 	// AbsentEnd is the confirmed sequence through which an unresponsive standby holds the group.

@@ -21,7 +21,7 @@ const (
 	discardMirrorCopy discardKind = iota
 	// discardRebuiltCopy is the optional part of a rebuilt standby.
 	discardRebuiltCopy
-	// discardRangeStates is the states at the ends of a standby's ranges, which it unpins.
+	// discardRangeStates is the states at the ends of the ranges of a standby or a permanent witness, which it unpins.
 	discardRangeStates
 	// discardReleasedLog is a witness's ranges, which the owner has found on the standby.
 	discardReleasedLog
@@ -52,7 +52,9 @@ func (g *group) canDiscard(kind discardKind) bool {
 		isEvictable := g.hasOptionalData() && isConfirmed && !e.store.HasUnpinnedRanges(g.id) // No relay reads those.
 		return isEvictable && !g.transfer.MayCatchUpInPlace() && g.isOwnerProven() && !g.hasLostRemoteStore()
 	case discardRangeStates: // The owner's reply to the standby's request adds that its holes are covered.
-		return g.hasOwnerStream() && !g.hasDrill() && !e.store.IsBaseSource(g.id)
+		mayUnpin := g.isStandby() ||
+			g.isPermanentWitness() && g.hasCompleteStandby() && e.isStoreHeard(record.FindCompleteStandby().Member)
+		return mayUnpin && g.hasOwnerStream() && !g.needsRangeStates()
 	case discardReleasedLog: // The owner may not know yet that the standby's disk is lost.
 		standby := record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember()
 		isStandbyLost := standby != nil && e.isStoreLost(standby)
@@ -64,6 +66,9 @@ func (g *group) canDiscard(kind discardKind) bool {
 		return isWitness && !g.getRelayProgress().GetIsWitnessAwaited() && !e.isStoreLost(standby)
 	}
 }
+
+// needsRangeStates reports whether a drill or a clone reads the state at the end of a range.
+func (g *group) needsRangeStates() bool { return g.hasDrill() || g.engine.store.IsBaseSource(g.id) }
 
 // isMirrorCopyConfirmed reports whether each record of the copy is confirmed or also in the tail.
 func (g *group) isMirrorCopyConfirmed() bool {

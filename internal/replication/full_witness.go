@@ -22,7 +22,7 @@ func (p *peer) isFullForCopies() bool { return p.space != nil && p.space.FreeByt
 // A permanent copy gets it at any fill, since the owner then admits only overwrites.
 func (s *stream) needsLogForCopy() bool {
 	if s.peer.isFullForCopies() {
-		return s.isFullWitness() && s.hasCopy() && s.owner.group.isWitnessCopyPermanent()
+		return s.keepsPermanentCopy()
 	}
 	return s.isFullWitness() || s.owner.hasOnlyComparedCopy()
 }

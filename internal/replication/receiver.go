@@ -336,7 +336,7 @@ func (r *receiver) prepareReply() {
 			for _, held := range g.getRanges() {
 				confirmation.RangeBounds = append(confirmation.RangeBounds, uint64(held.Start), uint64(held.End))
 			}
-			confirmation.Backfill = g.transfer.GetBackfillProgress()
+			confirmation.Backfill = g.getRemoteProgress()
 		}
 		r.reply.AppendConfirmation(&confirmation)
 	}

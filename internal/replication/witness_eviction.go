@@ -24,12 +24,32 @@ func (g *group) isWitnessCopyPermanent() bool {
 	return witness != nil && witness.Member.Region != standby.GetMember().GetRegion()
 }
 
+// isPermanentWitness reports whether the replica is that copy.
+func (g *group) isPermanentWitness() bool {
+	return g.membership.GetIsFullWitness() && g.isWitnessCopyPermanent()
+}
+
+// getRemoteProgress leaves IsOutOfSpace unset for a permanent witness that may still catch up in place,
+// since the controller evicts its copy on that field.
+func (g *group) getRemoteProgress() *wire.BackfillProgress {
+	progress := g.transfer.GetBackfillProgress()
+	if progress.GetIsOutOfSpace() && g.isPermanentWitness() && !g.needsRangeStates() {
+		progress.IsOutOfSpace = !g.transfer.MayCatchUpInPlace()
+	}
+	return progress
+}
+
+// keepsPermanentCopy reports whether the follower, which may be nil, has that copy or is catching it up.
+func (s *stream) keepsPermanentCopy() bool {
+	return s.isFullWitness() && s.owner.group.isWitnessCopyPermanent() &&
+		(s.hasCopy() || s.getCompleteEnd() > 0 && !s.isOutOfSpace())
+}
+
 // findWitnessCopySpace applies the growth limit of a permanent second remote copy to w. Beyond that
 // limit, the copy would take the space of its node's standbys, and then stop following the log.
 func (o *owner) findWitnessCopySpace(w *write, now time.Duration) store.SpaceState {
 	s := o.witness
-	if w.growth.effect == effectOverwrite || !s.isFullWitness() || !s.hasLease(now) || !s.hasCopy() ||
-		!o.group.isWitnessCopyPermanent() {
+	if w.growth.effect == effectOverwrite || !s.keepsPermanentCopy() || !s.hasLease(now) {
 		return store.SpaceAvailable
 	}
 	state, _ := s.findGrowthSpace(w, now)

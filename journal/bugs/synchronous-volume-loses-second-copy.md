@@ -17,6 +17,6 @@
 
 **Cost.** New data of a synchronous volume needs room in three regions, and the node's other volumes reach their limits sooner. The [documented size](../../docs/fleet.md#sizing) has one copy of all data in each region, so by calculation it has room for every second copy once the mirrors' copies have given way.
 
-**What remains.** A witness that has missed writes, on a node above 91%, cannot catch up and is dropped. The volume is `degraded`, and [relies on its standby](../data-limits.md#a-flush-with-one-remote-copy).
+**What remains.** A witness that has missed more new data than its node can store [cannot catch up](restarted-witness-drops-synchronous-copy.md), and is dropped. The volume is `degraded`, and [relies on its standby](../data-limits.md#a-flush-with-one-remote-copy).
 
 **Tests.** `test/simulation/permanent_witness_copy_test.go`.

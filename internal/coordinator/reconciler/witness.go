@@ -87,7 +87,7 @@ func (p *planner) chooseWitnessCopy(t remoteTarget) *replicaset.Assignment {
 // complete: its flushes would otherwise rely on a standby whose disk may be lost while its node is down.
 func (p *planner) mustEvictWitnessCopy(replica *replicaset.Replica) bool {
 	node := p.cluster.GetNode(replica.Node)
-	isStalled := replica.Progress.IsReported && !replica.Progress.IsComplete && node.IsCopyPaused
+	isStalled := replica.Progress.IsOutOfSpace && node.IsCopyPaused
 	isBesideStandby := p.getCountedNode(replicaset.Standby).Region == replica.Region
 	return node.IsEvictingWitnesses && (!p.Policy.IsSynchronous || isStalled || isBesideStandby)
 }
