@@ -1129,14 +1129,28 @@
   test: TestFlushOnFullWitnessNodeDoesNotRelyOnTheStandby
   edits:
     - file: internal/replication/full_witness.go
-      old: "s.hasCopy() && s.owner.group.isWitnessCopyPermanent()"
+      old: "s.keepsPermanentCopy()"
       new: "false"
+- name: permanent-witness-copy-keeps-both-versions
+  rule: A permanent second remote copy catches up in place
+  test: TestRestartedWitnessOnFullNodeCatchesUpInPlace
+  edits:
+    - file: internal/replication/discard.go
+      old: "g.isPermanentWitness() &&"
+      new: "false &&"
+- name: permanent-witness-copy-evicted-during-catch-up
+  rule: A permanent second remote copy is evicted only if its catch-up does not fit
+  test: TestRestartedWitnessOnFullNodeCatchesUpInPlace
+  edits:
+    - file: internal/coordinator/reconciler/witness.go
+      old: "replica.Progress.IsOutOfSpace &&"
+      new: "replica.Progress.IsReported && !replica.Progress.IsComplete &&"
 - name: permanent-witness-copy-grows
   rule: A permanent second remote copy obeys its node's growth limit
   test: TestSynchronousVolumeDoesNotGrowBeyondItsWitnessNodesLimit
   edits:
     - file: internal/replication/witness_eviction.go
-      old: "!o.group.isWitnessCopyPermanent()"
+      old: "!s.keepsPermanentCopy()"
       new: "true"
 - name: permanent-witness-copy-moved-without-room
   rule: A permanent second remote copy moves only to a node with room for it
