@@ -35,6 +35,8 @@ func createSkewedLoads(random *rand.Rand, count int, meanBytes, meanBytesPerSeco
 type fleetSpread struct {
 	replicaCount, dataBytes, writeRate float64
 	maxPeerCount                       int
+	// loadMovedCount is the number of groups that have moved for load, which maxPeerCount omits.
+	loadMovedCount int
 }
 
 // measureSpread counts the writes of a witness whose standby is down, and no mirror.
@@ -49,6 +51,7 @@ func (m *fleetModel) measureSpread() (spread fleetSpread) {
 		witness := g.record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember().GetNode()
 		loads[owner], loads[standby], loads[witness] = loads[owner].AddLoad(volumeLoad), loads[standby].AddLoad(volumeLoad), loads[witness].AddLoad(witnessLoad)
 		if m.volumes[g.record.Volumes[0].Name].isMovedForLoad {
+			spread.loadMovedCount++
 			continue // It keeps the standby of its former owner.
 		}
 		if peers[owner] == nil {
@@ -81,7 +84,8 @@ func (m *fleetModel) expectSpread(stage string, limit fleetSpread) {
 	m.t.Helper()
 	actual := m.measureSpread()
 	m.t.Logf("%s: %+v", stage, actual)
-	if actual.replicaCount > limit.replicaCount || actual.dataBytes > limit.dataBytes || actual.writeRate > limit.writeRate || actual.maxPeerCount > limit.maxPeerCount {
+	if actual.replicaCount > limit.replicaCount || actual.dataBytes > limit.dataBytes || actual.writeRate > limit.writeRate ||
+		actual.maxPeerCount > limit.maxPeerCount || actual.loadMovedCount > limit.loadMovedCount {
 		m.t.Errorf("%s: the spread is %+v, expected at most %+v", stage, actual, limit)
 	}
 }
@@ -104,14 +108,19 @@ func TestFleetStaysEvenThroughFailoverAndFailback(t *testing.T) {
 	m.restoreRegion("east", time.Second)
 	m.runFor(10 * time.Second)
 	m.expectSpread("return", fleetSpread{replicaCount: 1.1, dataBytes: 1.25, writeRate: 1.3, maxPeerCount: 22})
-	hotMoveCount := m.coordinator.GetMetrics().MoveCounts["hot_node"]
+	const maxLoadMoveCount = 8
 	duration := m.failBackRegion("east")
 	share, longest := m.measurePauses()
-	pauseCount := len(m.pauses) - int(m.coordinator.GetMetrics().MoveCounts["hot_node"]-hotMoveCount)
+	hotMoveCount := int(m.coordinator.GetMetrics().MoveCounts["hot_node"])
+	if hotMoveCount > maxLoadMoveCount {
+		t.Errorf("hotMoveCount=%d, expected at most %d", hotMoveCount, maxLoadMoveCount)
+	}
+	pauseCount := len(m.pauses) - hotMoveCount
 	if t.Logf("failback: duration=%s pausedShare=%.4f longestPause=%s", duration, share, longest); share > 0.005 || pauseCount != 1332 {
 		t.Errorf("%d volumes paused with up to %.4f of the writes, expected 1332 with at most 0.005", pauseCount, share)
 	}
 	m.runFor(10 * time.Second)
+	steady.loadMovedCount = maxLoadMoveCount
 	m.expectSpread("failback", steady)
 	m.expectNoChange()
 }
@@ -165,8 +174,8 @@ func TestOverfullNodeShedsStandbysToFewPeers(t *testing.T) {
 	if fill := float64(overfull.status.LiveBytes) / modelCapacityBytes; fill < minFillLimit-0.1 {
 		t.Errorf("the node's fill is %.2f, expected about %.2f", fill, minFillLimit)
 	}
-	if count := m.measureSpread().maxPeerCount; count > 15 {
-		t.Errorf("an owner has %d peers, expected only its 15 partners", count)
+	if spread := m.measureSpread(); spread.maxPeerCount > 15 || spread.loadMovedCount > 0 {
+		t.Errorf("the spread is %+v, expected only an owner's 15 partners, and no move for load", spread)
 	}
 }
 

@@ -100,22 +100,39 @@ func TestIncidentOfSlowNodeBeginsWithItsFirstOutlier(t *testing.T) {
 	}
 }
 
-func TestNodeWithSaturatedCPUsShedsOnlyItsExcess(t *testing.T) {
-	t.Parallel()
-	m, nodes := createBusyFleet(t)
-	volumes := m.listOwnedVolumes(nodes[0])
+// runWithSaturatedCPUs gives n longer commits and round trips while it owns over maxVolumeCount volumes.
+// It requires that n is never declared slow.
+func (m *fleetModel) runWithSaturatedCPUs(n *modelNode, maxVolumeCount int, readBytesPerSecond uint64) {
+	m.t.Helper()
+	volumes := m.listOwnedVolumes(n)
 	for range 25 {
 		m.reportRoundTrips(nil)
-		if sample := nodes[0].healthSample; len(m.listOwnedVolumes(nodes[0])) > 27 {
+		if sample := n.healthSample; len(m.listOwnedVolumes(n)) > maxVolumeCount {
 			sample.CommitNanoseconds = int64(20 * time.Millisecond)
 			sample.ProbeNanoseconds = int64(12 * time.Millisecond)
 			sample.RoundTripNanoseconds["east"] = int64(12 * time.Millisecond)
 		}
-		m.runReads(volumes, 2<<20, time.Second)
+		m.runReads(volumes, readBytesPerSecond, time.Second)
+		m.expectCause(n, health.Healthy)
 	}
-	if count := len(m.listOwnedVolumes(nodes[0])); count < 18 || count > 27 {
-		t.Errorf("the node owns %d volumes, expected 18 to 27", count)
+}
+
+func TestNodeWithSaturatedCPUsShedsOnlyItsExcess(t *testing.T) {
+	t.Parallel()
+	for _, readBytesPerSecond := range []uint64{0, 2 << 20} {
+		m, nodes := createBusyFleet(t)
+		m.runWithSaturatedCPUs(nodes[0], 27, readBytesPerSecond)
+		if count := len(m.listOwnedVolumes(nodes[0])); count < 18 || count > 27 {
+			t.Errorf("readBytesPerSecond=%d: the node owns %d volumes, expected 18 to 27", readBytesPerSecond, count)
+		}
 	}
+}
+
+func TestLastingSaturationShedsEveryGroupWithoutAVerdict(t *testing.T) {
+	t.Parallel()
+	m, nodes := createBusyFleet(t)
+	m.runWithSaturatedCPUs(nodes[0], -1, 0)
+	m.expectMoveCounts(map[string]uint64{"hot_node": 36})
 }
 
 // reportCommitTimes gives the nodes of east commits of 2 ms, or those of commitTimes.

@@ -63,7 +63,8 @@ func TestWritingTenTimesCapacityStaysFlat(t *testing.T) {
 
 func TestFullStoreKeepsWorkingAndRecovers(t *testing.T) {
 	t.Parallel()
-	for _, capacityBytes := range []uint64{2 << 20, 4 << 20, 16 << 20} {
+	// The smallest store ends with a log segment that is half full, for which it keeps a third spare file.
+	for capacityBytes, maxSegmentCount := range map[uint64]uint64{2 << 20: 7, 4 << 20: 6, 16 << 20: 6} {
 		options := makeTestOptions(vfs.NewMemory())
 		options.CapacityBytes = capacityBytes
 		s := openStore(t, options)
@@ -90,9 +91,7 @@ func TestFullStoreKeepsWorkingAndRecovers(t *testing.T) {
 			t.Fatalf("spaceState=%d after a trim, usage=%+v", s.GetSpaceState(), s.GetUsage())
 		}
 		s.DeleteReplica(1)
-		pollUntilIdle(t, s)
-		fileCount := 3 + uint64(max(s.countRequiredSpareFiles(), logSpareFileCount)) // The open segments, and the spare files.
-		if fileCount > 3+minSpareFileCount || s.GetUsage().DiskBytes >= (fileCount+1)*s.options.SegmentBytes {
+		if pollUntilIdle(t, s); s.GetUsage().DiskBytes > maxSegmentCount*s.options.SegmentBytes {
 			t.Fatalf("usage=%+v after deleting everything", s.GetUsage())
 		}
 	}

@@ -25,11 +25,14 @@ func (e *endpoint) GetRoundTrip() time.Duration {
 }
 
 // requireCarriedLoad offers bytesPerSecond in writes of 32 KiB, with at most 32 pending on a connection.
-// After a warm-up, it requires that 99% of the writes are submitted.
-func (c *scenario) requireCarriedLoad(t *testing.T, connections []*connection, bytesPerSecond int) (meanPendingCount int) {
+// After warmUpTime, it requires that 99% of all writes are submitted. After replyWarmUpTime, it requires
+// replies to minReplyPercent of each connection's load.
+func (c *scenario) requireCarriedLoad(t *testing.T, connections []*connection, bytesPerSecond, minReplyPercent int) (meanPendingCount int) {
 	const writeBytes, warmUpTime, measuredTime = 32 << 10, 7 * time.Second, 3 * time.Second
+	const replyWarmUpTime = 3 * time.Second
 	interval := writeBytes * time.Second / time.Duration(bytesPerSecond)
 	var offeredCount, submittedCount, pendingSum int
+	var writes []*operation
 	startTime := c.now
 	for index := 0; c.now < startTime+warmUpTime+measuredTime; index++ {
 		writing, isMeasured := connections[index%len(connections)], c.now >= startTime+warmUpTime
@@ -38,7 +41,7 @@ func (c *scenario) requireCarriedLoad(t *testing.T, connections []*connection, b
 			pendingSum += writing.pendingCount
 		}
 		if writing.pendingCount < 32 {
-			c.submitRequest(writing, nbd.Request{Command: nbd.CommandWrite, Length: writeBytes})
+			writes = append(writes, c.submitRequest(writing, nbd.Request{Command: nbd.CommandWrite, Length: writeBytes}))
 			if isMeasured {
 				submittedCount++
 			}
@@ -48,6 +51,20 @@ func (c *scenario) requireCarriedLoad(t *testing.T, connections []*connection, b
 	t.Logf("submittedCount=%d offeredCount=%d meanPendingCount=%d", submittedCount, offeredCount, pendingSum/offeredCount)
 	if 100*submittedCount < 99*offeredCount {
 		c.reportFailure("the volumes carried %d of %d writes, expected 99%%", submittedCount, offeredCount)
+	}
+	replyCounts := map[*connection]int{}
+	for _, write := range writes {
+		if write.isAcknowledged && write.acknowledgeTime >= startTime+replyWarmUpTime {
+			replyCounts[write.connection]++
+		}
+	}
+	minReplyCount := len(writes)
+	for _, writing := range connections {
+		minReplyCount = min(minReplyCount, replyCounts[writing])
+	}
+	percent := 100 * minReplyCount * len(connections) / int((warmUpTime+measuredTime-replyWarmUpTime)/interval)
+	if t.Logf("replyPercent=%d", percent); percent < minReplyPercent {
+		c.reportFailure("a volume had replies to %d%% of its load, expected %d%%", percent, minReplyPercent)
 	}
 	return pendingSum / offeredCount
 }
@@ -86,7 +103,7 @@ func (c *scenario) prepareLateFollowers(guarantee config.Bandwidth) []*connectio
 func TestLinksCarryTheLoadToLateFollowers(t *testing.T) {
 	t.Parallel()
 	for faultName, injectFault := range lateFollowerFaults {
-		for _, delay := range []time.Duration{200 * time.Millisecond, 400 * time.Millisecond} {
+		for delay, minReplyPercent := range map[time.Duration]int{200 * time.Millisecond: 85, 400 * time.Millisecond: 75} {
 			for name, test := range map[string]struct {
 				nodesPerRegion int
 				guarantee      config.Bandwidth
@@ -99,7 +116,7 @@ func TestLinksCarryTheLoadToLateFollowers(t *testing.T) {
 						for _, n := range append(c.listNodesOfRegion(west), c.standby) {
 							injectFault(c, n, delay)
 						}
-						c.requireCarriedLoad(t, connections, c.nodesPerRegion*delayedLoadBytesPerSecond)
+						c.requireCarriedLoad(t, connections, c.nodesPerRegion*delayedLoadBytesPerSecond, minReplyPercent)
 					})
 				})
 			}
@@ -115,7 +132,7 @@ func TestTimelyWitnessHidesALateStandby(t *testing.T) {
 			runScenario(t, 1, time.Minute, func(c *scenario) {
 				connections := c.prepareLateFollowers(0)
 				lateFollowerFaults[name](c, c.standby, 400*time.Millisecond)
-				if pendingCount := c.requireCarriedLoad(t, connections, delayedLoadBytesPerSecond); pendingCount > 2 {
+				if pendingCount := c.requireCarriedLoad(t, connections, delayedLoadBytesPerSecond, 85); pendingCount > 2 {
 					c.reportFailure("a connection had a mean of %d pending writes, expected early replies", pendingCount)
 				}
 			})
