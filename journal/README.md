@@ -137,6 +137,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [The fleet with two copies](fleet-two-copies.md)
 - [The fleet under the real-size condition](fleet-real-size.md)
 - [The fleet's burst with three copies](fleet-burst.md)
+- [Where the fleet's time goes](fleet-time.md)
 - [Saturated machines, and the owners after a failback](saturated-machines.md)
 - [Node failures on separate machines](node-failures-on-separate-machines.md)
 - [Node faults, measured at the client](node-faults-at-the-client.md)
