@@ -58,6 +58,7 @@ func (v *clusterView) GetNode(name string) reconciler.Node {
 	}
 	described := reconciler.Node{
 		Member:              replicaset.DecodeMember(n.getMember()),
+		FailureDomain:       n.record.FailureDomain,
 		RegionState:         n.region.state,
 		Downtime:            c.getDowntime(n, v.now),
 		ReplyAge:            v.now - max(n.replyTime, c.observationStart),

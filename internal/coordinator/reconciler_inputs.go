@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/coordinator/reconciler"
@@ -46,7 +47,7 @@ func (c *Coordinator) describePolicy(record *wire.GroupRecord) reconciler.Policy
 	cluster, owner := c.options.Cluster, c.nodes[record.Owner.Node]
 	policy := reconciler.Policy{
 		HasMirror:      cluster.Replication.Mirror,
-		IsAwayFromHome: record.Owner.Region != record.HomeRegion,
+		IsDisplaced:    c.isDisplaced(record),
 		IsSynchronous:  record.HasSynchronousVolume(),
 		MayShareRegion: c.hasFormatVersion(4),
 		MoveRegion:     record.TargetRegion,
@@ -65,6 +66,14 @@ func (c *Coordinator) describePolicy(record *wire.GroupRecord) reconciler.Policy
 		policy.MirrorCopyRegion = record.HomeRegion
 	}
 	return policy
+}
+
+// isDisplaced returns reconciler.Policy.IsDisplaced. A failover can lead into the home region.
+func (c *Coordinator) isDisplaced(record *wire.GroupRecord) bool {
+	return record.Owner.Region != record.HomeRegion || slices.ContainsFunc(record.Reports, func(report *wire.FailoverReport) bool {
+		r := c.regions[report.OldOwner.GetRegion()]
+		return r != nil && r.name != record.Owner.Region && !r.isActive()
+	})
 }
 
 // describeRecord returns the reconciler's input for a record that no owner has reported on.

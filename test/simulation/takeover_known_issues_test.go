@@ -3,7 +3,6 @@ package simulation
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/coordinator/health"
 	"github.com/epochvol/epochvol/internal/nbd"
-	"github.com/epochvol/epochvol/internal/wire"
 	"github.com/epochvol/epochvol/test/knownissue"
 )
 
@@ -59,31 +57,6 @@ func (c *scenario) failOverFromOwnerRegion() {
 
 func (c *scenario) requestFailback() {
 	requireCommand(c, (*coordinator.Coordinator).MoveVolumes, &epochvolv1.MoveVolumesRequest{FailbackRegion: regionNames[east]})
-}
-
-func TestFailedOverVolumeWithTwoRemoteCopiesSurvivesOwnerCrash(t *testing.T) {
-	runTwoCopyScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
-		c.prepareSlowFills() // A mirror's copy that is begun during the failover does not finish.
-		c.updateVolume(&epochvolv1.UpdateVolumeRequest{LocalCopies: 1})
-		c.waitUntilMirrorCompleteIs(false)
-		c.failOverFromOwnerRegion()
-		c.task.SleepFor(time.Minute) // A mirror's copy takes 30 s.
-		knownissue.ExpectFailure(t, "A failed-over volume with one local copy can get no full mirror",
-			c.checkOwnerCrash(promisedRecoveryTime), `not served.*east-\d.*cannot be sealed`)
-	})
-}
-
-func TestVolumeSurvivesOwnerCrashAfterFailoverIntoHomeRegion(t *testing.T) {
-	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
-		c.updateVolume(&epochvolv1.UpdateVolumeRequest{LocalCopies: 1})
-		c.waitUntilMirrorCompleteIs(false)
-		c.switchOverToRegion(north)
-		c.waitUntilRepaired()
-		c.failOverFromOwnerRegion()
-		c.task.SleepFor(20 * time.Second)
-		knownissue.ExpectFailure(t, "A failed-over volume with one local copy can get no full mirror",
-			c.checkOwnerCrash(promisedRecoveryTime), `not served.*no reachable node has a full copy`)
-	})
 }
 
 // The region has two nodes, so no other node can replace the slow mirror.
@@ -164,28 +137,5 @@ func TestMirrorTakesOverJustAfterFailback(t *testing.T) {
 		}
 		knownissue.ExpectFailure(t, "An owner's crash just after a failback moves the volume out of its region", err,
 			`(?s)not served.*has moved to north`)
-	})
-}
-
-// North has two failure domains of two nodes each, and holds both remote followers while west is lost.
-func TestOutageFollowersReturnToSeparateFailureDomains(t *testing.T) {
-	runScenario(t, 4, defaultRegionTimeout, func(c *scenario) {
-		nodes := c.listNodesOfRegion(north)
-		for index, n := range nodes {
-			c.setFailureDomain(n, fmt.Sprint("host-", index/2))
-		}
-		listDomainNodes := func(n *node) []*node { return nodes[slices.Index(nodes, n)/2*2:][:2] }
-		c.failRegionAndSettle(west)
-		for _, n := range listDomainNodes(c.findFollower(wire.Role_ROLE_WITNESS)) {
-			n.killProcess()
-			c.beginOutage(n, 10*time.Second)
-		}
-		c.task.SleepFor(10*time.Second + c.timeouts.NodeTimeout + 15*time.Second)
-		for _, n := range listDomainNodes(c.standby) {
-			c.stopNode(n)
-		}
-		c.task.SleepFor(lossWindow) // The lease has expired unless a follower remains.
-		knownissue.ExpectFailure(t, "A reboot during a region's outage leaves both remote followers in one failure domain",
-			c.awaitOperation(c.task, c.submitWrite(c.connection, 3)), `got no reply`)
 	})
 }

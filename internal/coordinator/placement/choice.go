@@ -39,11 +39,15 @@ func (b *Batch) FindCopyNode(request Request) string {
 	})
 }
 
-// FindNodeBeside is FindNode without the node called name. It prefers another failure domain.
+// FindNodeBeside is FindNode without the node called name. It prefers another failure domain, and
+// there a node with room for what a witness of the group holds.
 func (b *Batch) FindNodeBeside(name string, request Request) string {
 	other := b.candidates[name].record
 	isSeparate := func(n *candidate) bool { return !n.record.SharesFailureDomain(other) }
 	for _, isAccepted := range [...]func(*candidate) bool{
+		func(n *candidate) bool {
+			return isSeparate(n) && request.Record.NeedsWitnessCopy() && b.CanStoreFurtherCopy(n.record.Name, request.Record)
+		},
 		func(n *candidate) bool { return isSeparate(n) && b.isWithinFillLimit(n, request) },
 		isSeparate,
 		func(n *candidate) bool { return n.record.Name != name },

@@ -24,8 +24,9 @@ type Policy struct {
 	HasMirror bool
 	// MirrorContent is what the mirror should hold in the owner's present region.
 	MirrorContent replicaset.Content
-	// IsAwayFromHome means that the owner is outside the group's home region.
-	IsAwayFromHome bool
+	// IsDisplaced means that the owner is outside the group's home region, or has taken over from a
+	// region that is not active again yet.
+	IsDisplaced bool
 	// MirrorCopyRegion keeps the copies of its retired mirrors for the group's return, or is empty.
 	MirrorCopyRegion string
 	// WitnessContent is Full for a group with two remote copies.
@@ -136,8 +137,10 @@ const (
 type Node struct {
 	// Member is the node's present store.
 	replicaset.Member
-	State       NodeState
-	RegionState RegionState
+	// FailureDomain is empty if the node shares none.
+	FailureDomain string
+	State         NodeState
+	RegionState   RegionState
 	// Downtime is the observed time since the node was up, and ReplyAge that since it answered a poll.
 	Downtime, ReplyAge time.Duration
 	// IsReachable means that the node answers polls. It is up once it also reaches another region.
@@ -161,6 +164,10 @@ type Node struct {
 func (n Node) isUp() bool { return n.State >= NodeImpaired }
 
 func (n Node) isTimedOut() bool { return n.State <= NodeTimedOut }
+
+func (n Node) sharesFailureDomain(other Node) bool {
+	return n.FailureDomain != "" && n.FailureDomain == other.FailureDomain && n.Region == other.Region
+}
 
 // isSilent reports whether the node has been down for WitnessTimeout.
 func (n Node) isSilent() bool { return !n.isUp() && n.Downtime >= WitnessTimeout }

@@ -108,7 +108,8 @@ func (p *planner) isBlockingPromotion(standby *replicaset.Replica) bool {
 	node := p.cluster.GetNode(standby.Node)
 	mirror := p.Replicas.FindByRole(replicaset.Mirror, replicaset.Counted)
 	blocksMirror := mirror.GetProgress().IsComplete && (node.RegionState == RegionFailed || node.isTimedOut())
-	blocksWitness := (p.hasCompleteWitness() || p.isOnlyRemoteRegion(node.Region)) && node.isSilent()
+	blocksWitness := p.hasCompleteWitness() && (node.RegionState == RegionFailed || node.isSilent()) ||
+		p.isOnlyRemoteRegion(node.Region) && node.isSilent()
 	if !blocksMirror && !blocksWitness || p.needsRebuild(node) {
 		return false
 	}

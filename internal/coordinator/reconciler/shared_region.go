@@ -68,24 +68,33 @@ func (p *planner) needsStandbyNode(t remoteTarget) bool {
 }
 
 // createAssignmentBeside returns role on a node in the region of other that t does not use, or nil.
-// It prefers the present spare, which already grants leases.
+// It prefers another failure domain, and then the present spare, which already grants leases.
 func (p *planner) createAssignmentBeside(
 	t remoteTarget, other *replicaset.Assignment, role replicaset.Role,
 ) *replicaset.Assignment {
 	spare := p.getCountedNode(replicaset.Spare)
 	isUnassigned := spare.Node != other.Node && t.standby.findAssignment(spare.Node) == nil
-	if spare.Region == other.Region && isUnassigned && !spare.isSilent() && !spare.IsLeaving {
+	isSpareUsable := spare.Region == other.Region && isUnassigned && !spare.isSilent() && !spare.IsLeaving
+	if isSpareUsable && !p.sharesFailureDomain(spare.Node, other.Node) {
 		return p.createAssignment(spare.Node, role)
 	}
 	name := p.cluster.FindWitnessBeside(other.Node)
 	if t.standby.findAssignment(name) != nil || name == t.getSuspendedNode() {
-		return nil
+		name = ""
+	}
+	if isSpareUsable && (name == "" || p.sharesFailureDomain(name, other.Node)) {
+		name = spare.Node
 	}
 	return p.createAssignment(name, role)
 }
 
+func (p *planner) sharesFailureDomain(name, otherName string) bool {
+	return p.cluster.GetNode(name).sharesFailureDomain(p.cluster.GetNode(otherName))
+}
+
 // separateWitness moves the witness out of the standby's region once another region has a node for
-// it. Until then the witness gives its node to a standby that has no other destination.
+// it. Until then the witness gives its node to a standby that has no other destination, and otherwise
+// leaves the standby's failure domain.
 func (p *planner) separateWitness(t *remoteTarget) {
 	standby, witness := t.getListedStandby(), t.witness.Holder
 	if standby == nil || witness == nil || standby.Region != witness.Region {
@@ -95,7 +104,37 @@ func (p *planner) separateWitness(t *remoteTarget) {
 		t.witness.Holder = moved
 	} else if p.needsStandbyNode(*t) && p.cluster.CanStoreCopy(witness.Node, replicaset.Standby) {
 		t.witness.Holder = nil
+	} else if name := p.chooseSeparateWitnessNode(*t); name != "" {
+		t.witness.Holder = p.createAssignment(name, replicaset.Witness)
 	}
+}
+
+// chooseSeparateWitnessNode returns the node to which the witness of t moves from its standby's
+// failure domain now, or "".
+func (p *planner) chooseSeparateWitnessNode(t remoteTarget) string {
+	witness, standby := p.findReplica(t.witness.Holder), t.standby.Holder
+	if witness == nil || standby == nil || t.standby.Replacement != nil || !p.sharesFailureDomain(witness.Node, standby.Node) {
+		return ""
+	}
+	name := p.cluster.FindWitnessBeside(standby.Node)
+	if name == "" || !p.canLeaveStandbyDomain(witness, name) {
+		return ""
+	}
+	return name
+}
+
+// canLeaveStandbyDomain reports whether witness is in the standby's failure domain, and the node called
+// destination is outside it and can replace witness. A log does not follow the role, and a copy is built again.
+func (p *planner) canLeaveStandbyDomain(witness *replicaset.Replica, destination string) bool {
+	standby := p.Replicas.FindByRole(replicaset.Standby, replicaset.Counted)
+	if !p.IsServing || !standby.IsCaughtUp() || !p.sharesFailureDomain(witness.Node, standby.Node) ||
+		p.sharesFailureDomain(destination, standby.Node) {
+		return false
+	}
+	if witness.Content == replicaset.Full {
+		return p.IsMeasured && p.cluster.CanStoreCopy(destination, replicaset.Witness)
+	}
+	return witness.Progress.IsReleased
 }
 
 // findSpareToPromote returns the spare if it should replace witness, which may be nil.

@@ -389,6 +389,15 @@ func TestSharedRegionTransitions(t *testing.T) {
 		f.addReplica("west-2", replicaset.Witness, replicaset.Counted, replicaset.LogOnly)
 		f.reportProgress()
 	}
+	shareDomain := func(f *fixture) {
+		shareRegion(f)
+		f.nodes["west-1"].FailureDomain, f.nodes["west-2"].FailureDomain = "host", "host"
+	}
+	shareDomainWithCopy := func(f *fixture) {
+		shareDomain(f)
+		f.Policy.WitnessContent, f.getReplica("west-2").Content = replicaset.Full, replicaset.Full
+		f.reportProgress()
+	}
 	addSpare := func(f *fixture) {
 		f.failRegion("west")
 		f.getReplica("west-1").Status = replicaset.Retired
@@ -411,6 +420,19 @@ func TestSharedRegionTransitions(t *testing.T) {
 		}, []string{"add-counted west-3 spare, suspend west-1", "retire west-1, floor", "wait"}},
 		{"silent witness", func(f *fixture) {
 			shareRegion(f)
+			f.stopNode("west-2", NodeDown)
+		}, []string{"add-counted west-3 witness, stop-counting west-2"}},
+		{"witness in the standby's domain", shareDomain, []string{"add-counted west-3 witness, stop-counting west-2"}},
+		{"second copy in the standby's domain", shareDomainWithCopy, []string{
+			"add-counted west-3 full-witness, stop-counting west-2", "retire west-2, floor", "remove west-2", "wait",
+		}},
+		{"second copy without room in another domain", func(f *fixture) {
+			shareDomainWithCopy(f)
+			f.lacksSpace["west-3"] = true
+		}, []string{"wait"}},
+		{"loss of a domain with both followers", func(f *fixture) {
+			shareDomain(f)
+			f.stopNode("west-1", NodeDown)
 			f.stopNode("west-2", NodeDown)
 		}, []string{"add-counted west-3 witness, stop-counting west-2"}},
 		{"return of the witness's region", func(f *fixture) {

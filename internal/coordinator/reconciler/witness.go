@@ -31,6 +31,8 @@ func (p *planner) mustReleaseWitness(witness *replicaset.Replica) bool {
 		}
 		// A witness that other nodes still reach blocks a failover too, if it cannot be sealed.
 		needsReplacement = needsReplacement || node.isTimedOut() || node.ReplyAge >= p.Policy.NodeTimeout
+		// The owner has no lease after the loss of a failure domain with both followers.
+		needsReplacement = needsReplacement || node.isSilent() && standby.isSilent() && node.sharesFailureDomain(standby)
 	}
 	if !needsReplacement {
 		return false
@@ -100,7 +102,8 @@ func (p *planner) chooseWitnessCopyNode(t remoteTarget) string {
 	canChangeWitness := p.IsServing && p.findReplica(t.standby.Holder).GetProgress().IsCurrent
 	former := p.Replicas.FindLast(func(r *replicaset.Replica) bool {
 		isOtherCopy := r.Node != witness.Node && t.standby.findAssignment(r.Node) == nil && r.IsPermanentRemoteCopy()
-		return isOtherCopy && r.Region == witness.Region && !p.cluster.GetNode(r.Node).IsLeaving
+		return isOtherCopy && r.Region == witness.Region && !p.cluster.GetNode(r.Node).IsLeaving &&
+			!p.canLeaveStandbyDomain(r, witness.Node)
 	})
 	if former != nil {
 		switch node := p.cluster.GetNode(former.Node); {
