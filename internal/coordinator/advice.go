@@ -200,7 +200,7 @@ func (c *Coordinator) previewBlockedRecoveries(task *eventloop.Task, recoveries 
 	}
 	c.sendSeals(task, previews)
 	for index, preview := range previews {
-		preview.choice = chooseFork(preview.record, blocked[index].floor, preview.replicas)
+		preview.choice = chooseFork(preview.record, blocked[index].floor, preview.replicas, preview.stalledFollowers...)
 		if guarantees := preview.choice.listVoidGuarantees(); preview.err == nil && len(guarantees) > 0 {
 			blocked[index].err = c.createForceError(preview, guarantees)
 		}

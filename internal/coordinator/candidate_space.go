@@ -75,7 +75,7 @@ func (c *Coordinator) replaceInvalidCandidate(r *recovery) error {
 	for _, replica := range r.replicas {
 		canOwn := isRemote(replica) || replica.member.Node == r.record.Owner.Node || replica == r.findMirror()
 		switch {
-		case !canOwn || replica.isUnreadable || !replica.canReachFork(fork):
+		case !canOwn || replica.isUnreadable || replica.IsVolatile || !replica.canReachFork(fork):
 		case r.candidate == nil, isRemote(replica) && !isRemote(r.candidate),
 			isRemote(replica) == isRemote(r.candidate) && c.isBetterCandidate(r, replica, r.candidate):
 			r.candidate = replica

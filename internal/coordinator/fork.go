@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -111,8 +112,8 @@ func selectSnapshotFork(record *wire.GroupRecord, replicas []*sealedReplica, cha
 
 // chooseFork evaluates the replicas, which have adopted record and so are cut to its history. The epoch has
 // ended once every remote follower is sealed and its lease has expired, or once the old owner's intact store
-// and one remote follower are sealed.
-func chooseFork(record *wire.GroupRecord, floor uint64, replicas []*sealedReplica) forkChoice {
+// and one remote follower are sealed. stalled are the remote followers that supply no write.
+func chooseFork(record *wire.GroupRecord, floor uint64, replicas []*sealedReplica, stalled ...*sealedReplica) forkChoice {
 	choice := forkChoice{lastKnownSequence: floor, fork: selectSnapshotFork(record, replicas, computeFork(replicas))}
 	for _, replica := range replicas {
 		choice.lastKnownSequence = max(choice.lastKnownSequence, replica.OwnerConfirmed)
@@ -125,15 +126,19 @@ func chooseFork(record *wire.GroupRecord, floor uint64, replicas []*sealedReplic
 		if !isRemote(follower) {
 			continue
 		}
-		replica := findReplica(replicas, follower.Member)
-		if replica == nil || replica.isRestored {
+		replica := cmp.Or(findReplica(replicas, follower.Member), findReplica(stalled, follower.Member))
+		// A stalled follower may have confirmed any write that it holds.
+		if replica == nil || replica.isRestored || replica.IsVolatile && replica.getEnd() > choice.fork {
 			choice.unsealedNodes = append(choice.unsealedNodes, follower.Member.Node)
 			continue
 		}
 		sealedRemoteCount++
 		choice.isEndUnproven = choice.isEndUnproven || replica.IsEndUnproven
 		// An earlier attempt may have fetched writes from the mirror that never became durable on the owner.
-		choice.lastKnownSequence = max(choice.lastKnownSequence, replica.getEnd()-replica.FetchedRecordCount)
+		if !replica.IsVolatile {
+			choice.lastKnownSequence = max(choice.lastKnownSequence, replica.getEnd()-replica.FetchedRecordCount)
+		}
+		choice.lastKnownSequence = max(choice.lastKnownSequence, replica.OwnerConfirmed)
 		choice.leaseRemaining = max(choice.leaseRemaining, time.Duration(replica.LeaseRemainingNanoseconds))
 	}
 	owner := findReplica(replicas, record.Owner)

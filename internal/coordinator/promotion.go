@@ -93,7 +93,7 @@ func (c *Coordinator) findPromotableMirror(r *recovery) *sealedReplica {
 		return nil
 	}
 	mirror := r.findMirror()
-	if mirror == nil || !canTakeOver(r.localCopy, mirror.SealResult) {
+	if mirror == nil || mirror.IsVolatile || !canTakeOver(r.localCopy, mirror.SealResult) {
 		return nil
 	}
 	if !mirror.IsMirrorComplete && r.group.hasUnfinishedLocalFetch(c.getTime()) {
@@ -110,7 +110,7 @@ func (c *Coordinator) preferReturnedMirror(r *recovery) error {
 		return nil
 	}
 	mirror, now := r.findMirror(), c.getTime()
-	if mirror == nil || mirror.isUnreadable || !c.hasFormatVersion(4) {
+	if mirror == nil || mirror.isUnreadable || mirror.IsVolatile || !c.hasFormatVersion(4) {
 		return nil
 	}
 	hasOnlyCopy := r.localCopy.HoldsCopy && mirror.getCompleteEnd() > 0 && r.candidate.getCompleteEnd() == 0

@@ -72,15 +72,15 @@ func (n *node) getIndividualSilence(peerName string) time.Duration {
 }
 
 // getOwnerSilence returns for how long no remote follower of record has heard its owner, apart from
-// a stall from which the owner's region has resumed. It returns 0 unless all of them are reachable.
+// a stall from which the owner's region has resumed. It returns 0 while a follower blocks a recovery.
 func (c *Coordinator) getOwnerSilence(record *wire.GroupRecord, now time.Duration) time.Duration {
 	var silences []time.Duration
 	for _, follower := range record.Followers {
 		switch n := c.findStore(follower.Member); {
 		case !isRemote(follower):
-		case !n.isReachable(now):
+		case !n.canAnswerSeal(now):
 			return 0
-		default:
+		case n.isReachable(now): // One with a stalled disk grants no lease.
 			silences = append(silences, n.getIndividualSilence(record.Owner.Node))
 		}
 	}
@@ -133,10 +133,7 @@ func (c *Coordinator) findPromotionTarget(g *group, cause recoveryCause, now tim
 		return nil
 	}
 	mirror := c.findStore(copies[0].Member)
-	isUnsealable := func(follower *wire.Follower) bool {
-		return isRemote(follower) && !c.findStore(follower.Member).isReachable(now)
-	}
-	if slices.ContainsFunc(g.record.Followers, isUnsealable) || !c.canObtainLease(g.record, mirror, now) {
+	if len(c.listBlockingFollowers(g.record, now)) > 0 || !c.canObtainLease(g.record, mirror, now) {
 		return nil
 	}
 	return mirror

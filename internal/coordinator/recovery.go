@@ -54,6 +54,9 @@ type recovery struct {
 	// sealRound is nil unless seals are sent whose answers are not evaluated yet.
 	sealRound *sealRound
 
+	// stalledFollowers are the remote followers that have answered from memory. replicas has the other answers.
+	stalledFollowers []*sealedReplica
+
 	replicas  []*sealedReplica
 	choice    forkChoice
 	candidate *sealedReplica
@@ -97,6 +100,7 @@ func (c *Coordinator) fetchAndCommitGroups(task *eventloop.Task, recoveries []*r
 		r.omitUnansweredWrites()
 	}
 	c.markFetchingCandidates(task, recoveries)
+	c.recordVolatileSeals(task, recoveries)
 	// A fetch can take seconds, so it delays only its own group. The groups without one are under nil.
 	var batches nodeBatches[*recovery]
 	for _, r := range recoveries {
@@ -172,23 +176,16 @@ func listPending(recoveries []*recovery) []*recovery {
 // checkReachability refuses a recovery that cannot succeed before it seals anything, since a seal stops a working owner.
 func (c *Coordinator) checkReachability(r *recovery) error {
 	now := c.getTime()
-	var unreachable []string
-	hasRemote := false
-	for _, follower := range r.record.Followers {
-		switch {
-		case !isRemote(follower):
-		case c.findStore(follower.Member).isReachable(now):
-			hasRemote = true
-		default:
-			unreachable = append(unreachable, follower.Member.Node)
-		}
-	}
+	blocking, hasRemote := c.listBlockingFollowers(r.record, now), c.hasReachableRemoteFollower(r.record, now)
 	isOwnerReachable := c.findStore(r.record.Owner).isReachable(now) && !r.cause.skipsOwnerSeal()
+	mirror := c.findStore(r.record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember())
 	switch {
 	case r.isForced:
-	case len(unreachable) > 0 && (!isOwnerReachable || !hasRemote && c.hasRemoteStore(r.record)):
-		return c.createForceError(r, []string{describeUnsealed(unreachable)})
-	case r.cause == causeNodeLoss && !isOwnerReachable && !c.findStore(r.record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember()).isReachable(now):
+	case !isOwnerReachable && len(blocking) > 0:
+		return c.createForceError(r, []string{describeUnsealed(blocking)})
+	case !hasRemote && c.hasRemoteStore(r.record) && !c.canRestartWithoutFollowers(r):
+		return c.createForceError(r, []string{describeUnsealed(listRemoteNodes(r.record))})
+	case r.cause == causeNodeLoss && !isOwnerReachable && !mirror.canAnswerSeal(now):
 		return unpreviewedError{c.createNodeWaitError(r)} // A suspended standby may have the only other copy.
 	case r.cause == causePromote && c.findRecoveryCause(r.group, now) == causeNone:
 		return c.checkTargetRegion(r, r.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetRegion())
@@ -258,9 +255,12 @@ func (c *Coordinator) sealReplicas(task *eventloop.Task, recoveries []*recovery,
 }
 
 func (c *Coordinator) chooseForkAndCandidate(r *recovery) error {
-	r.choice = chooseFork(r.record, r.floor, r.replicas)
-	if r.choice.intactOwner != nil && !c.hasRemoteStore(r.record) {
-		r.choice.unsealedNodes = nil // The owner's seal has ended the epoch, and no follower will ever answer.
+	r.choice = chooseFork(r.record, r.floor, r.replicas, r.stalledFollowers...)
+	if owner := r.choice.intactOwner; owner != nil {
+		isRunning := owner.Incarnation == r.record.GetEpochIncarnation() && c.canRestartWithoutFollowers(r)
+		if isRunning || !c.hasRemoteStore(r.record) {
+			r.choice.unsealedNodes = nil // The owner's seal has ended the epoch, and no follower can refute its store.
+		}
 	}
 	return c.chooseCandidate(r)
 }
@@ -273,9 +273,11 @@ func (c *Coordinator) startSeals(recoveries []*recovery) {
 		if r.sealRound != nil {
 			continue
 		}
-		r.replicas, r.hasSentSeals, r.sealRound = nil, true, round
+		r.replicas, r.stalledFollowers, r.hasSentSeals, r.sealRound = nil, nil, true, round
 		for _, name := range r.record.ListNodes() {
-			if n := c.nodes[name]; n.isReachable(now) && (r.needsSeal(name) || r.isRestartedOwner(n)) {
+			n := c.nodes[name]
+			canAnswer := n.isReachable(now) || n.canAnswerSeal(now) && r.acceptsVolatileSeal(name)
+			if canAnswer && (r.needsSeal(name) || r.isRestartedOwner(n)) {
 				batches.addItem(n, r)
 				round.pendingCallCounts[r]++
 			}
@@ -296,11 +298,15 @@ func (c *Coordinator) sealNode(task *eventloop.Task, n *node, items []*recovery)
 		request.Records = append(request.Records, r.record)
 		request.StoresMirrorTail = request.StoresMirrorTail || r.mustStoreMirrorTail()
 	}
+	permitVolatileSeals(request, member.Node, items)
 	for index, result := range c.callSeal(task, n, request, getSealTimeout(request)) {
-		if result.IsSuperseded || len(result.Ranges) == 0 {
-			items[index].err = c.createSupersededError(n, items[index])
-		} else {
-			items[index].replicas = append(items[index].replicas, &sealedReplica{member: member, SealResult: result})
+		switch r, replica := items[index], (&sealedReplica{member: member, SealResult: result}); {
+		case result.IsVolatile:
+			r.addVolatileSeal(replica)
+		case result.IsSuperseded || len(result.Ranges) == 0:
+			r.err = c.createSupersededError(n, r)
+		default:
+			r.replicas = append(r.replicas, replica)
 		}
 	}
 }
@@ -445,13 +451,17 @@ func (c *Coordinator) commitEpochs(task *eventloop.Task, recoveries []*recovery)
 			r.err = errConflict
 			continue
 		}
+		var guard quorum.Transaction
+		if guard, r.err = c.guardVolatileSeals(r); r.err != nil {
+			continue
+		}
 		r.report.FetchedUnixNanoseconds = c.getUnixNanoseconds()
 		next := r.createNextRecord(owner, placement)
 		c.noteReferenceCopy(r, next)
 		r.keepMirrorWrites()
 		if !r.isPreview {
 			r.report.IncidentId = c.assignIncident(r.group, r.report)
-			transaction := c.addEvents(createGroupPut(next), c.encodeEpochEvents(r, next)...)
+			transaction := c.addEvents(joinTransactions(createGroupPut(next), guard), c.encodeEpochEvents(r, next)...)
 			committing, transactions = append(committing, r), append(transactions, transaction)
 		}
 	}

@@ -59,7 +59,7 @@ func (c *Coordinator) findLastAcknowledgementBound(r *recovery) int64 {
 		if !isRemote(follower) {
 			continue
 		}
-		replica := findReplica(r.replicas, follower.Member)
+		replica := findReplica(r.listSealedReplicas(), follower.Member)
 		clock := c.findClock(replica)
 		if clock == nil {
 			return sealedTime // The seal step has waited for every lease.

@@ -49,7 +49,7 @@ func (c *Coordinator) hasMemberHeardBeyond(record *wire.GroupRecord, storeID, in
 // a position that another node has stored. That node may have answered only after the follower registered.
 func (c *Coordinator) markRestoredFollowers(r *recovery) {
 	for _, follower := range r.record.Followers {
-		replica, n := findReplica(r.replicas, follower.Member), c.findStore(follower.Member)
+		replica, n := findReplica(r.listSealedReplicas(), follower.Member), c.findStore(follower.Member)
 		if replica == nil || n == nil || !replica.IsEndUnproven {
 			continue
 		}

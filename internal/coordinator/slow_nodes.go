@@ -59,13 +59,7 @@ func (c *Coordinator) planSlowOwnerHandover(g *group, p *placementBatch) *recove
 func (c *Coordinator) startSlowOwnerHandovers(handovers []*recovery) {
 	batches := map[string][]*recovery{}
 	for _, r := range handovers {
-		nodeNames := []string{r.record.Owner.Node}
-		for _, follower := range r.record.Followers {
-			if isRemote(follower) {
-				nodeNames = append(nodeNames, follower.Member.Node)
-			}
-		}
-		key := strings.Join(nodeNames, " ")
+		key := strings.Join(append(listRemoteNodes(r.record), r.record.Owner.Node), " ")
 		batches[key] = append(batches[key], r)
 	}
 	for _, key := range slices.Sorted(maps.Keys(batches)) {
@@ -92,12 +86,7 @@ func (c *Coordinator) canLeaveSlowOwner(g *group, now time.Duration) bool {
 		return false
 	}
 	// A seal is irreversible, and without the owner's own seal every remote follower must answer.
-	for _, follower := range g.record.Followers {
-		if isRemote(follower) && !c.findStore(follower.Member).isReachable(now) {
-			return false
-		}
-	}
-	return true
+	return len(c.listBlockingFollowers(g.record, now)) == 0
 }
 
 var healthExplanations = map[health.Cause]string{

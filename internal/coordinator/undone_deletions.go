@@ -13,7 +13,7 @@ const repeatedDeletionRequestID = 1
 // repeatUndoneDeletions marks each volume and snapshot of next whose committed deletion a sealed replica has applied.
 // It has not been served since, and that replica may be the new owner or its source.
 func (r *recovery) repeatUndoneDeletions(next *wire.GroupRecord) {
-	for _, replica := range r.replicas {
+	for _, replica := range r.listSealedReplicas() {
 		// An empty replica is no source, so a fork above 0 comes from intact ones.
 		isGroupLost := replica.UndoneDeletions.GetIsWholeGroup() && r.choice.fork == 0
 		for _, volume := range next.Volumes {

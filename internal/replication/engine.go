@@ -108,11 +108,13 @@ type Engine struct {
 	// stateChanged is notified after records change and at each tick.
 	stateChanged eventloop.Signal
 
-	region     string
-	peers      map[string]*peer
-	peerList   []*peer
-	sessions   map[Session]*link
-	sealNumber uint64
+	region   string
+	peers    map[string]*peer
+	peerList []*peer
+	sessions map[Session]*link
+	// minListedIncarnation is 0 unless an earlier process may have lost a seal.
+	minListedIncarnation uint64
+	sealNumber           uint64
 
 	isWorkScheduled     bool
 	acknowledgingOwners []*owner

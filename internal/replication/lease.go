@@ -119,7 +119,7 @@ func (p *peer) requestLease(now time.Duration) {
 		SendNanoseconds: int64(now), AppliedSealNumber: p.appliedSealNumber,
 		ConfirmationBound: e.createConfirmationBound(p.receipt, now),
 		LacksLease:        now >= p.leaseExpiry, Padding: p.takePadding(now),
-		NeedsNoRepair: !e.transfers.AwaitsRepairFrom(p.name),
+		NeedsNoRepair: !e.transfers.AwaitsRepairFrom(p.name), RequiresListedGrantor: true,
 	}}}, nil)
 }
 
@@ -133,7 +133,7 @@ func (p *peer) grantLease(l *link, request *wire.LeaseRequest) {
 	p.noteContact(now)
 	p.reportedContactTime = now
 	p.heartbeats.noteAttempt(!request.LacksLease, now)
-	p.heartbeats.needsNoRepair = request.NeedsNoRepair
+	p.heartbeats.needsNoRepair, p.heartbeats.requiresListedGrantor = request.NeedsNoRepair, request.RequiresListedGrantor
 	p.keepConfirmationBound(l.incarnation, request.ConfirmationBound)
 	if e.isDiskStalled(now) {
 		return
@@ -142,7 +142,7 @@ func (p *peer) grantLease(l *link, request *wire.LeaseRequest) {
 	grant := &wire.LeaseGrant{
 		SendNanoseconds: request.SendNanoseconds, StoreId: e.identity.StoreId, SealNumber: e.sealNumber,
 		Space: e.describeSpace(), GrantNanoseconds: int64(now), LacksLease: p.isLackingLease(now),
-		PauseNanoseconds: int64(e.pauseTime),
+		PauseNanoseconds: int64(e.pauseTime), MinListedIncarnation: e.minListedIncarnation,
 	}
 	for _, pending := range p.seals {
 		grant.Seals = append(grant.Seals, &wire.GroupSeal{
@@ -165,9 +165,13 @@ func (p *peer) applyGrant(grant *wire.LeaseGrant) {
 		e.applySeal(store.GroupID(seal.GroupId), store.Epoch(seal.Epoch))
 	}
 	hadLease := p.leaseExpiry > now && p.leaseStoreID == grant.StoreId
-	p.appliedSealNumber, p.leaseStoreID = grant.SealNumber, grant.StoreId
+	if p.isGrantorListed(grant) {
+		p.leaseExpiry = min(sendTime, now) + LeaseDuration
+	} else if !hadLease {
+		p.leaseExpiry = min(p.leaseExpiry, now)
+	}
+	p.appliedSealNumber, p.leaseStoreID, p.leaseProgressTime = grant.SealNumber, grant.StoreId, now
 	p.applySpace(grant.Space, now)
-	p.leaseExpiry, p.leaseProgressTime = min(sendTime, now)+LeaseDuration, now
 	p.noteContact(now)
 	if !grant.LacksLease {
 		p.reportedContactTime = now

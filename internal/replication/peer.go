@@ -86,6 +86,7 @@ func (e *Engine) applyDirectory(nodes []*wire.NodeRecord) {
 		if node.Name == e.options.NodeName {
 			own = node
 			e.region, e.health.slowCause = node.Region, node.SlowCause
+			e.noteVolatileSeals(node)
 		}
 	}
 	e.admission.flow.SetGuarantee(computeGuarantee(e.options.GuaranteedBytesPerSecond, own, nodes))

@@ -31,19 +31,20 @@ func (e *Engine) sealGroups(request *wire.SealRequest, reply func(*wire.NodeResp
 		e.scheduler.SpawnTask(func(task *eventloop.Task) { reply(e.drainLogs(task, request.Records)) })
 		return
 	}
+	startTime := e.getTime()
 	isReceiving := func(record *wire.GroupRecord) bool {
 		g := e.groups[store.GroupID(record.Id)]
 		return g != nil && g.isSilentOwnerLogArriving()
 	}
 	if request.IsPreview || !slices.ContainsFunc(request.Records, isReceiving) {
-		e.sealAndDescribeGroups(request, reply)
+		e.sealAndDescribeGroups(request, startTime, reply)
 		return
 	}
 	e.scheduler.SpawnTask(func(task *eventloop.Task) {
 		for deadline := e.getTime() + maxSealDelay; e.getTime() < deadline && slices.ContainsFunc(request.Records, isReceiving); {
 			task.SleepFor(sealPollInterval)
 		}
-		e.sealAndDescribeGroups(request, reply)
+		e.sealAndDescribeGroups(request, startTime, reply)
 	})
 }
 
@@ -54,8 +55,8 @@ func (g *group) isSilentOwnerLogArriving() bool {
 }
 
 // sealAndDescribeGroups seals each record's epoch and describes the replicas, in one step of the loop.
-// The reply waits until the seals, and everything that it describes, are durable.
-func (e *Engine) sealAndDescribeGroups(request *wire.SealRequest, reply func(*wire.NodeResponse)) {
+// The reply waits until the seals, and everything that it describes, are durable, unless request permits otherwise.
+func (e *Engine) sealAndDescribeGroups(request *wire.SealRequest, startTime time.Duration, reply func(*wire.NodeResponse)) {
 	now := e.getTime()
 	results := make([]*wire.SealResult, len(request.Records))
 	for index, record := range request.Records {
@@ -68,11 +69,15 @@ func (e *Engine) sealAndDescribeGroups(request *wire.SealRequest, reply func(*wi
 			g.sealEpoch()
 		}
 		results[index] = g.describeReplica(now)
-		results[index].UndoneDeletions = g.metadata.UndoneDeletions
+		results[index].UndoneDeletions, results[index].Incarnation = g.metadata.UndoneDeletions, e.identity.Incarnation
 		if request.StoresMirrorTail && g.mirror != nil {
 			g.storeMirrorTail()
 			results[index].IsMirrorTailStored = g.end >= g.mirror.getEnd()
 		}
+	}
+	if request.VolatileTimeoutNanoseconds > 0 {
+		e.replyWithVolatileSeals(request, results, startTime, reply)
+		return
 	}
 	e.replyWithSeals(results, reply)
 }

@@ -688,8 +688,10 @@ type LeaseRequest struct {
 	// No replica of the sender awaits a block from the receiver. Without this, the receiver evicts no
 	// copy of the sender's groups.
 	NeedsNoRepair bool `protobuf:"varint,470,opt,name=needs_no_repair,json=needsNoRepair,proto3" json:"needs_no_repair,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The sender observes LeaseGrant.min_listed_incarnation.
+	RequiresListedGrantor bool `protobuf:"varint,620,opt,name=requires_listed_grantor,json=requiresListedGrantor,proto3" json:"requires_listed_grantor,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *LeaseRequest) Reset() {
@@ -760,6 +762,13 @@ func (x *LeaseRequest) GetPadding() []byte {
 func (x *LeaseRequest) GetNeedsNoRepair() bool {
 	if x != nil {
 		return x.NeedsNoRepair
+	}
+	return false
+}
+
+func (x *LeaseRequest) GetRequiresListedGrantor() bool {
+	if x != nil {
+		return x.RequiresListedGrantor
 	}
 	return false
 }
@@ -920,8 +929,10 @@ type LeaseGrant struct {
 	LacksLease bool `protobuf:"varint,7,opt,name=lacks_lease,json=lacksLease,proto3" json:"lacks_lease,omitempty"`
 	// How late the grantor's recent ticks have run, because its process or its machine was paused.
 	PauseNanoseconds int64 `protobuf:"varint,480,opt,name=pause_nanoseconds,json=pauseNanoseconds,proto3" json:"pause_nanoseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The grant is no lease while the receiver's directory lists the grantor with a lower incarnation.
+	MinListedIncarnation uint64 `protobuf:"varint,620,opt,name=min_listed_incarnation,json=minListedIncarnation,proto3" json:"min_listed_incarnation,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *LeaseGrant) Reset() {
@@ -1006,6 +1017,13 @@ func (x *LeaseGrant) GetLacksLease() bool {
 func (x *LeaseGrant) GetPauseNanoseconds() int64 {
 	if x != nil {
 		return x.PauseNanoseconds
+	}
+	return 0
+}
+
+func (x *LeaseGrant) GetMinListedIncarnation() uint64 {
+	if x != nil {
+		return x.MinListedIncarnation
 	}
 	return 0
 }
@@ -2918,7 +2936,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10destination_node\x18\x05 \x01(\tR\x0fdestinationNode\x12\x12\n" +
-	"\x04lane\x18\x06 \x01(\rR\x04lane\"\x9e\x02\n" +
+	"\x04lane\x18\x06 \x01(\rR\x04lane\"\xd7\x02\n" +
 	"\fLeaseRequest\x12)\n" +
 	"\x10send_nanoseconds\x18\x01 \x01(\x03R\x0fsendNanoseconds\x12.\n" +
 	"\x13applied_seal_number\x18\x02 \x01(\x04R\x11appliedSealNumber\x12O\n" +
@@ -2926,7 +2944,8 @@ const file_peer_proto_rawDesc = "" +
 	"\vlacks_lease\x18\x0e \x01(\bR\n" +
 	"lacksLease\x12\x18\n" +
 	"\apadding\x18\x0f \x01(\fR\apadding\x12'\n" +
-	"\x0fneeds_no_repair\x18\xd6\x03 \x01(\bR\rneedsNoRepair\"\xf8\x01\n" +
+	"\x0fneeds_no_repair\x18\xd6\x03 \x01(\bR\rneedsNoRepair\x127\n" +
+	"\x17requires_listed_grantor\x18\xec\x04 \x01(\bR\x15requiresListedGrantor\"\xf8\x01\n" +
 	"\x11ConfirmationBound\x12+\n" +
 	"\x11grant_nanoseconds\x18\x01 \x01(\x03R\x10grantNanoseconds\x124\n" +
 	"\x16owner_unix_nanoseconds\x18\x02 \x01(\x03R\x14ownerUnixNanoseconds\x12\x1b\n" +
@@ -2936,7 +2955,7 @@ const file_peer_proto_rawDesc = "" +
 	"\tGroupSeal\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x126\n" +
-	"\acatalog\x18\x03 \x01(\v2\x1c.epochvol.wire.ExportCatalogR\acatalog\"\xd3\x02\n" +
+	"\acatalog\x18\x03 \x01(\v2\x1c.epochvol.wire.ExportCatalogR\acatalog\"\x8a\x03\n" +
 	"\n" +
 	"LeaseGrant\x12)\n" +
 	"\x10send_nanoseconds\x18\x01 \x01(\x03R\x0fsendNanoseconds\x12\x19\n" +
@@ -2948,7 +2967,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x11grant_nanoseconds\x18\x06 \x01(\x03R\x10grantNanoseconds\x12\x1f\n" +
 	"\vlacks_lease\x18\a \x01(\bR\n" +
 	"lacksLease\x12,\n" +
-	"\x11pause_nanoseconds\x18\xe0\x03 \x01(\x03R\x10pauseNanoseconds\"e\n" +
+	"\x11pause_nanoseconds\x18\xe0\x03 \x01(\x03R\x10pauseNanoseconds\x125\n" +
+	"\x16min_listed_incarnation\x18\xec\x04 \x01(\x04R\x14minListedIncarnation\"e\n" +
 	"\tGroupFork\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +

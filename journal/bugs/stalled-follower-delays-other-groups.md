@@ -12,10 +12,4 @@
 
 **Cost.** A batch with late nodes makes more quorum commits.
 
-**What remains.** A group that has a replica on the stalled node still waits for it:
-
-- Without the old owner's seal, every remote follower must be sealed, since each can grant a lease.
-- A promoted mirror must have its tail on its disk.
-- A fetch stays with its source for up to 20 s, and its writes take turns with the node's other writers while the store is throttled. On the fleet, two groups of a lost node waited 10 s for such a fetch, before the mirror's disk stalled. The logs do not show what that fetch waited for.
-
-**Test.** `TestStalledFollowerDelaysOnlyTheFailoverOfItsGroups`. `TestTakeoverDoesNotWaitForAStalledFollower` is an expected failure for the first two remainders: a stall of 15 s makes a takeover last 19 to 23 s. The fetch has no test. In an attempt with two remote copies, either copy's stall delayed the takeover, so it did not separate the fetch from the seal.
+**Test.** `TestStalledFollowerDelaysOnlyTheFailoverOfItsGroups`. The groups that have a replica on the stalled node are [another bug](takeover-waits-for-stalled-follower.md).

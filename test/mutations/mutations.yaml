@@ -245,8 +245,8 @@
   test: TestOwnerWithWitnessLeaseIsNotReplaced
   edits:
     - file: internal/coordinator/recovery.go
-      old: "case len(unreachable) > 0 && ("
-      new: "case len(unreachable) > 1 && ("
+      old: "&& len(blocking) > 0:"
+      new: "&& len(blocking) > 1:"
     - file: internal/coordinator/fork.go
       old: "\tmirror := findReplica("
       new: "\tif sealedRemoteCount > 0 {\n\t\tchoice.unsealedNodes = nil\n\t}\n\tmirror := findReplica("
@@ -427,7 +427,7 @@
   test: TestGrantThatWaitedThroughPauseGivesNoLease
   edits:
     - file: internal/replication/lease.go
-      old: "min(sendTime, now)+LeaseDuration"
+      old: "min(sendTime, now) + LeaseDuration"
       new: "now+LeaseDuration"
 
 # The throttle.
@@ -4086,8 +4086,8 @@
   test: TestElectionLosesAndRepeatsNoEventOrIncident
   edits:
     - file: internal/coordinator/recovery.go
-      old: "c.addEvents(createGroupPut(next), c.encodeEpochEvents(r, next)...)"
-      new: "createGroupPut(next)"
+      old: "c.addEvents(joinTransactions(createGroupPut(next), guard), c.encodeEpochEvents(r, next)...)"
+      new: "joinTransactions(createGroupPut(next), guard)"
 - name: expired-cursor-skips-events
   rule: A cursor whose next event may be evicted is refused
   package: ./internal/coordinator/eventlog
@@ -5293,6 +5293,34 @@
     - file: internal/replication/zeroing.go
       old: "earlierWrites = append(earlierWrites, &w.record)"
       new: "if w.record.Kind == store.KindWrite {\nearlierWrites = append(earlierWrites, &w.record)\n}"
+- name: lease-from-process-without-seal
+  rule: An owner takes no lease from a process that may have lost its seal
+  test: TestOldOwnerTakesNoLeaseFromAFollowerThatLostItsSeal
+  edits:
+    - file: internal/replication/volatile_seal.go
+      old: "return !p.isRemote() || grant.MinListedIncarnation"
+      new: "return true || grant.MinListedIncarnation"
+- name: commit-after-lost-volatile-seal
+  rule: No epoch ends on the seal in the memory of a process that has been replaced
+  test: TestTakeoverDoesNotCommitAfterAFollowerHasLostItsSeal
+  edits:
+    - file: internal/coordinator/fencing_followers.go
+      old: "if !replica.IsVolatile {"
+      new: "if true {"
+- name: fork-below-stalled-follower
+  rule: A fork includes every write of a follower that has answered from memory
+  test: TestFailoverWaitsForTheWritesOfAStalledWitness
+  edits:
+    - file: internal/coordinator/fork.go
+      old: " || replica.IsVolatile && replica.getEnd() > choice.fork"
+      new: ""
+- name: restart-without-followers-after-forced-rebuild
+  rule: After a forced rebuild, a running owner needs the seal of a follower
+  test: TestRunningOwnerWaitsForAFollowerAfterForcedRebuild
+  edits:
+    - file: internal/coordinator/fencing_followers.go
+      old: "c.cluster.GetIsRebuildComplete())"
+      new: "true)"
 - name: witness-released-beside-lost-standby
   rule: A witness keeps its ranges once it knows that the standby's store is lost
   test: TestWitnessRefusesReleaseOnceTheStandbyStoreIsLost

@@ -117,6 +117,10 @@ func (i *instance) inspectCall(t *term, request *wire.NodeRequest, response *wir
 	for index, result := range response.Seals {
 		if record := request.GetSeal().Records[index]; !result.IsSuperseded && !request.GetSeal().IsPreview {
 			e := s.findEpoch(s.findGroup(record.Id), record.Epoch)
+			if result.IsVolatile {
+				i.observeVolatileSeal(e, result)
+				continue
+			}
 			e.sealedStores = append(e.sealedStores, request.StoreId)
 			i.observeSealedEnd(e, result)
 			if result.LeaseRemainingNanoseconds > 0 {

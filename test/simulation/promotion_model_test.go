@@ -38,12 +38,26 @@ func (s *simulation) checkFences(records []*wire.GroupRecord) {
 	for _, record := range records {
 		e := s.findEpoch(s.findGroup(record.Id), record.Epoch)
 		for _, follower := range listRemoteFollowers(record) {
-			if !slices.Contains(e.sealedStores, follower.Member.StoreId) {
+			if !slices.Contains(slices.Concat(e.sealedStores, e.volatileSealedStores), follower.Member.StoreId) {
 				s.reportFailure("the owner of %s was fenced before follower %s was sealed", e, follower.Member.Node)
 			}
 		}
 	}
 	s.triggerFault()
+}
+
+// observeVolatileSeal notes a seal that a crash may remove, and whose end may not be durable.
+func (i *instance) observeVolatileSeal(e *epochModel, result *wire.SealResult) {
+	if len(result.Ranges) == 0 {
+		return
+	}
+	i.simulation.countPath("seal answered from memory")
+	e.volatileSealedStores = append(e.volatileSealedStores, i.getIdentity().StoreId)
+	e.sealedHorizon = max(e.sealedHorizon, result.Horizon)
+	if result.IsEndUnproven {
+		e.unprovenStores = append(e.unprovenStores, i.getIdentity().StoreId)
+	}
+	i.simulation.triggerFault()
 }
 
 func (i *instance) observeSealedEnd(e *epochModel, result *wire.SealResult) {

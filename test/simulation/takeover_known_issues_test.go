@@ -74,22 +74,6 @@ func TestVolumeSurvivesOwnerCrashAfterSlowMirror(t *testing.T) {
 	})
 }
 
-// East is lost, so both remote followers of the owner in north are in west.
-func TestRebuildFromTwoRegionsServesVolumeWhoseFollowersAreInTheThird(t *testing.T) {
-	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
-		c.failRegionAndSettle(east)
-		c.loseQuorum()
-		c.endAllFaults()
-		for _, n := range c.listNodesOfRegion(west) {
-			c.markNodeStopped(n, untilEnd)
-			c.pauseProcess(n.instance.process, untilEnd)
-		}
-		c.rebuildQuorum(c.task)
-		knownissue.ExpectFailure(t, "A rebuild blocks a volume whose remote followers are both in the absent region",
-			c.checkWritableWithin(promisedRecoveryTime), `not served.*west-\d.*cannot be sealed`)
-	})
-}
-
 // The configuration still lists a removed node in each of two regions. Every member answers.
 func TestRebuildIgnoresRemovedNodesOfConfiguration(t *testing.T) {
 	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {

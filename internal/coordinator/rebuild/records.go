@@ -165,6 +165,7 @@ func (p *Plan) inferIdentities(dumps []Dump) {
 			noteIdentity(peer.Name, peer.StoreId, peer.Incarnation)
 			if record := p.nodes[peer.Name]; record != nil {
 				record.IsDraining, record.CapacityBytes = peer.IsDraining, peer.CapacityBytes
+				record.VolatileSealIncarnation = max(record.VolatileSealIncarnation, peer.VolatileSealIncarnation)
 			}
 		}
 	}

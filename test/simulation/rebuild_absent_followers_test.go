@@ -1,0 +1,63 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/coordinator"
+)
+
+// loseQuorumAndFollowers loses east, so that both remote followers of the owner in north are in west.
+// Then the quorum is lost, east returns, and west stops.
+func (c *scenario) loseQuorumAndFollowers() {
+	c.failRegionAndSettle(east)
+	c.loseQuorum()
+	c.endAllFaults()
+	for _, n := range c.listNodesOfRegion(west) {
+		c.markNodeStopped(n, untilEnd)
+		c.pauseProcess(n.instance.process, untilEnd)
+	}
+}
+
+func TestRebuildFromTwoRegionsServesVolumeWhoseFollowersAreInTheThird(t *testing.T) {
+	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
+		c.loseQuorumAndFollowers()
+		c.rebuildQuorum(c.task)
+		c.requireSuccess(c.checkWritableWithin(promisedRecoveryTime))
+	})
+}
+
+// Only the absent followers could show that the restarted owner's disk was not restored.
+func TestRestartedOwnerWaitsForAFollowerAfterRebuild(t *testing.T) {
+	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
+		c.loseQuorumAndFollowers()
+		c.restartNode(c.findNode(c.group.record.Owner.Node))
+		c.requireEpochUnchanged(func() { c.rebuildQuorum(c.task) })
+	})
+}
+
+// A rebuild without nodes of two regions cannot rule out a later epoch.
+func TestRunningOwnerWaitsForAFollowerAfterForcedRebuild(t *testing.T) {
+	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
+		c.loseQuorumAndFollowers()
+		c.stopNode(c.owner)
+		c.requireEpochUnchanged(func() {
+			c.waitUntil(c.task, recoveryTimeout, func() error {
+				request := &epochvolv1.RebuildQuorumRequest{RequestId: 1, Force: true}
+				_, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).RebuildQuorum, request)
+				return err
+			})
+		})
+	})
+}
+
+// requireEpochUnchanged requires that no epoch begins in the 30 s after rebuild.
+func (c *scenario) requireEpochUnchanged(rebuild func()) {
+	epoch := c.group.record.Epoch
+	rebuild()
+	c.task.SleepFor(30 * time.Second)
+	if c.group.record.Epoch != epoch {
+		c.reportFailure("epoch %d has begun without the seal of a follower", c.group.record.Epoch)
+	}
+}
