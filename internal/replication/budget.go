@@ -36,11 +36,18 @@ func (o *owner) isWithinLossWindow(sequence store.Sequence, now time.Duration) b
 		return true
 	case o.witness == nil || !o.witness.isActive,
 		o.standby.isCurrent(now) && (sequence > o.confirmed || !o.isStandbyCatchingUp(now)):
-		return o.standby.hasBudgetFor(sequence, now)
+		return o.standby.hasBudgetFor(sequence, now) && !o.witness.exceedsSharedBudget(sequence, now)
 	case !o.standby.isReceiving(now):
 		return sequence <= o.confirmed || o.witness.hasBudgetFor(sequence, now)
 	}
 	return o.standby.hasBudgetFor(sequence, now) || o.witness.hasBudgetFor(sequence, now) && o.standby.takeCatchUpBytes(sequence)
+}
+
+// exceedsSharedBudget reports whether an early reply to sequence would put a second remote copy ahead
+// of the standbys on its link. Its exposed log could otherwise take all of their budget. It accepts a nil stream.
+func (s *stream) exceedsSharedBudget(sequence store.Sequence, now time.Duration) bool {
+	return s.isFullWitness() && sequence > s.owner.confirmed && s.isReceiving(now) &&
+		s.peer.sender.carriesStandbyLog && !s.hasBudgetFor(sequence, now)
 }
 
 // canCatchUpSoon reports whether the link delivers the log through sequence in about flow.StallTimeout.

@@ -13,7 +13,13 @@ import (
 func (e *Engine) updateRegionBacklogs(now time.Duration) {
 	e.detectCongestedRegions(now)
 	backlogs := map[string]flow.RegionBacklog{}
+	for _, p := range e.peerList {
+		p.sender.carriesStandbyLog = false
+	}
 	for _, o := range e.activeOwners { // An idle owner has no backlog.
+		if o.standby != nil && o.confirmed < o.appended {
+			o.standby.peer.sender.carriesStandbyLog = true
+		}
 		if s := o.witness; s != nil && s.isFlowing() && s.position < o.durable {
 			s.enqueueStream() // A deferred stream has left its sender's queue.
 		}
@@ -63,9 +69,11 @@ func (s *stream) isDelivering(now time.Duration) bool {
 
 // isDeferred reports whether the stream is a witness's whose records must wait, because the standby
 // receives them too and the witness's region needs its bandwidth for other groups.
+// A second remote copy is part of the link's regular load, so it has its share until that region stalls.
 func (s *stream) isDeferred(now time.Duration) bool {
 	o, sender := s.owner, &s.peer.sender
-	return s == o.witness && o.standby.isDelivering(now) && o.standby.end >= o.logStart &&
+	mayWait := s == o.witness && (!s.isFullWitness() || sender.regionBacklog.IsStalled())
+	return mayWait && o.standby.isDelivering(now) && o.standby.end >= o.logStart &&
 		sender.flow.ShouldDeferDuplicate(sender.regionBacklog, o.getAgeAfter(o.standby.end, now), now)
 }
 

@@ -32,6 +32,8 @@ type sender struct {
 	regionBacklog     flow.RegionBacklog
 	regionShare       regionShare
 	isRegionCongested bool
+	// carriesStandbyLog means that the peer was the standby of a group with unconfirmed writes at the last tick.
+	carriesStandbyLog bool
 	// isYielding means that the link leaves its bandwidth to the older writes of regionBacklog.
 	isYielding bool
 	// isUrgent means that a client may be waiting for the ready streams.

@@ -5351,3 +5351,10 @@
     - file: internal/replication/seal.go
       old: "return g != nil && g.isSilentOwnerLogArriving()"
       new: "return g != nil && false"
+- name: second-copy-takes-standbys-budget
+  rule: A second remote copy's exposed log stays within the budget of a link that standbys use
+  test: TestSecondRemoteCopyLeavesBudgetToTheStandbysOnItsLink
+  edits:
+    - file: internal/replication/budget.go
+      old: " && !o.witness.exceedsSharedBudget(sequence, now)"
+      new: ""

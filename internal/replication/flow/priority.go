@@ -37,3 +37,7 @@ func (l *Link) ShouldDeferDuplicate(backlog RegionBacklog, standbyLag, now time.
 
 // IsLate reports whether the oldest write has waited for longer than a saturated link explains.
 func (b RegionBacklog) IsLate() bool { return SilenceTimeout < b.age }
+
+// IsStalled reports whether a write for one of the region's standbys has the lag at which its group
+// stops acknowledging.
+func (b RegionBacklog) IsStalled() bool { return b.standbyAge > StallTimeout }
