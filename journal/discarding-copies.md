@@ -67,7 +67,7 @@ Every change of the followers is an action, and `Set.ApplyActions` passes each t
 
 ## The check
 
-`test/simulation/discard_checks_test.go` records each store's ranges after every callback. When a record releases a replica, or a node drops or unpins ranges that its record lets it keep, other stores that the record keeps must have those ranges. They must have run within 5 s, and be remote if the replica is. A released replica's writes beyond the floor need no remote store, since the owner never counted them as confirmed. An optional copy may rely on a remote store that is down, which is its purpose.
+`test/simulation/discard_checks_test.go` records each store's ranges after every callback. When a record releases a replica, or a node drops or unpins ranges that its record lets it keep, other stores that the record keeps must have those ranges. They must have run within 5 s, and be remote if the replica is. A released replica's writes beyond the floor need no remote store, since the owner never counted them as confirmed.
 
 The first version accepted any remote store that existed, and passed the bug that it was written for: the old owner's disk was already lost, but no process could know. The second required a callback within 5 s, and still passed, since the test's region fails after 3 s. A store in a region that the quorum has marked as failed is therefore no proof for a controller.
 

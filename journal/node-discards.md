@@ -18,7 +18,7 @@ No sealed replica discards anything, and a successor or a reference copy only a 
 
 The same predicate decides what counts as freeable. A copy that must stay is ordinary data, so a write that does not fit fails at once instead of waiting for an eviction that never comes.
 
-**An exception.** The eviction of a rebuilt standby takes an unreachable former standby for present. The owner has all data, so the eviction itself loses nothing, but it removes the last remote copy if that disk is lost and no node knows it. Keeping the copy would refuse writes on a full node for the whole outage. It is listed as a known issue.
+**An exception.** The eviction of a rebuilt standby takes an unreachable former standby for present. The owner has all data, so the eviction itself loses nothing, but it removes the last remote copy if that disk is lost and no node knows it. Keeping the copy would refuse writes on a full node for the whole outage. A complete copy [now stays](bugs/rebuilt-standby-dropped-without-proof.md), so the exception is gone.
 
 ## Options for the proof
 

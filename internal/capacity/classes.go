@@ -39,6 +39,16 @@ type Usage struct {
 	SecondCopyBytes uint64
 	// RebuiltStandbyBytes is the standbys that the node can evict. It does so for no new copy.
 	RebuiltStandbyBytes uint64
+	// KeptRebuiltBytes is the rebuilt standbys that the node may not evict.
+	KeptRebuiltBytes uint64
+}
+
+// GetWitnessOverwriteBytes returns what the overwrites of groups without a reachable standby may add
+// to their witnesses' logs. Such a log is the region's only version of its blocks, and the rebuilt
+// standbys were planned in its space. It takes the space of the node's growth instead.
+func (u Usage) GetWitnessOverwriteBytes() uint64 {
+	limitBytes := min(u.GetLimitBytes(ClassWitness)+u.KeptRebuiltBytes, OwnerLimit.GetBytes(u.UsableBytes))
+	return limitBytes - min(limitBytes, u.LiveBytes)
 }
 
 // GetLimitBytes returns the live bytes of the whole store at which class may add no more.

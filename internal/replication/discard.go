@@ -19,7 +19,7 @@ type discardKind uint8
 const (
 	// discardMirrorCopy is a mirror's copy, or a part of it. The mirror keeps its tail.
 	discardMirrorCopy discardKind = iota
-	// discardRebuiltCopy is the optional part of a rebuilt standby.
+	// discardRebuiltCopy is what a rebuilt standby has received of its incomplete first copy.
 	discardRebuiltCopy
 	// discardRangeStates is the states at the ends of the ranges of a standby or a permanent witness, which it unpins.
 	discardRangeStates
@@ -50,7 +50,7 @@ func (g *group) canDiscard(kind discardKind) bool {
 	case discardRebuiltCopy:
 		isConfirmed := store.Sequence(g.metadata.OptionalCopy.GetEnd()) <= g.horizon
 		isEvictable := g.hasOptionalData() && isConfirmed && !e.store.HasUnpinnedRanges(g.id) // No relay reads those.
-		return isEvictable && !g.transfer.MayCatchUpInPlace() && g.isOwnerProven() && !g.hasLostRemoteStore()
+		return isEvictable && g.getCompleteEnd() == 0 && g.isOwnerProven() && !g.hasLostRemoteStore()
 	case discardRangeStates: // The owner's reply to the standby's request adds that its holes are covered.
 		mayUnpin := g.isStandby() ||
 			g.isPermanentWitness() && g.hasCompleteStandby() && e.isStoreHeard(record.FindCompleteStandby().Member)

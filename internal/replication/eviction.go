@@ -11,10 +11,13 @@ import (
 )
 
 // A standby that is rebuilt while the former one is unreachable is an optional copy. When its node
-// fills up, it drops what it has backfilled, and keeps the log that it would have held as a witness.
+// fills up before that first copy is complete, it drops what it has backfilled, and keeps the log that
+// it would have held as a witness. A complete copy stays, since nothing proves that the former
+// standby's disk still exists.
 //
 // Its confirmations say that it is optional. Until one no longer does, the owner releases no
-// witness and the coordinator drops no retired follower, so those still hold the dropped prefix.
+// witness and the coordinator drops no retired follower, so those still hold the dropped prefix,
+// and the former standby needs only the changes when it returns.
 // Once any remote store has lost data, the copy is no longer optional.
 
 type optionalCopies struct {
@@ -63,7 +66,7 @@ func (g *group) hasOptionalData() bool {
 
 func (g *group) isCopyEvictable() bool { return g.canDiscard(discardRebuiltCopy) }
 
-// findEvictableCopy returns the newest optional copy, which is the least likely to be complete, or nil.
+// findEvictableCopy returns the newest optional copy, which is likely to be the furthest from completion, or nil.
 func (e *Engine) findEvictableCopy() *group {
 	s := &e.classSpace
 	s.optionalGroups = slices.DeleteFunc(s.optionalGroups, func(g *group) bool {
@@ -121,7 +124,7 @@ func (e *Engine) exceedsEvictionLimit(sizeBytes uint64) bool {
 }
 
 // isShortOnlyForOptionalCopies reports whether their eviction would end any shortage. The node then
-// refuses no growth, and keeps them for as long as it can: each overwrite of an evicted copy is new data.
+// refuses no growth, and keeps them for as long as it can, since they may yet be completed.
 func (e *Engine) isShortOnlyForOptionalCopies() bool {
 	copyBytes, settledBytes := e.classSpace.optionalCopyBytes, e.getSettledBytes()
 	return copyBytes > 0 && !isShortOfSpace(settledBytes-min(settledBytes, copyBytes), e.store.GetUsableBytes())
@@ -156,7 +159,7 @@ func (e *Engine) startEviction() {
 				g = drills[0].group
 				g.evictDrill(drills[0].pin)
 			} else if g = e.findEvictableCopy(); g != nil {
-				g.evictCopyIfUseful(task)
+				g.evictCopy()
 			}
 			if g == nil || e.checkStoreError(g.freeEvictedVersions(task)) != nil {
 				return
@@ -164,24 +167,6 @@ func (e *Engine) startEviction() {
 			e.measureOptionalData(task)
 		}
 	})
-}
-
-// evictCopyIfUseful keeps a complete copy whose optional part has been overwritten, since dropping
-// that would free nothing.
-func (g *group) evictCopyIfUseful(task *eventloop.Task) {
-	copied := g.metadata.OptionalCopy
-	var optionalBytes uint64
-	var err error
-	task.RunBlocking(func() {
-		optionalBytes, err = g.engine.store.EstimateScanBytes(g.id, store.Range{End: store.Sequence(copied.End)})
-	})
-	switch {
-	case g.metadata.OptionalCopy != copied || !g.isCopyEvictable():
-	case g.engine.checkStoreError(err) == nil && optionalBytes == 0 && len(g.metadata.Holes) == 0:
-		g.retainWitnessLog(0)
-	default:
-		g.evictCopy()
-	}
 }
 
 // evictCopy drops the optional part of the replica.

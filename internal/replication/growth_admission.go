@@ -119,7 +119,7 @@ func (s *stream) findGrowthSpace(w *write, now time.Duration) (state store.Space
 	space, dataBytes := s.peer.space, w.getRequiredBytes()
 	fill := nodeFill{space.GetUsableBytes(), space.GetLiveBytes(), s.getFreeBytes(now), s.peer.getPendingBytes()}
 	switch {
-	case space.GetUsableBytes() == 0 || s.isOverwriteOnFollower(w):
+	case space.GetUsableBytes() == 0 || s.isOverwriteOnFollower(w) || s.takesWitnessOverwrite(w, now):
 	case isShortOfSpace(space.LiveBytes, space.UsableBytes):
 		share = s.owner.group.findGrowthShare(space.GrowthShares)
 		state = fill.findGrowthSpace(dataBytes, share)

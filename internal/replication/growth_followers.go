@@ -33,6 +33,12 @@ func (s *stream) takesOverwrite(w *write) bool {
 	return s.isFlowing() && s.canExtendRangeWithVersions(w)
 }
 
+// takesWitnessOverwrite reports whether FollowerSpace.witness_overwrite_bytes applies to w.
+func (s *stream) takesWitnessOverwrite(w *write, now time.Duration) bool {
+	return s == s.owner.witness && w.growth.effect == effectOverwrite && !s.owner.standby.hasLease(now) &&
+		s.peer.space.GetWitnessOverwriteBytes() > 0
+}
+
 // canExtendRangeWithVersions reports whether the retained log continues the follower's last range,
 // and that range begins before every version that w replaces.
 func (s *stream) canExtendRangeWithVersions(w *write) bool {

@@ -1154,8 +1154,11 @@ type FollowerSpace struct {
 	GrowthShares []*GrowthShare `protobuf:"bytes,9,rep,name=growth_shares,json=growthShares,proto3" json:"growth_shares,omitempty"`
 	// What the store can hold of writes that free as much as they store. It includes free_bytes.
 	OverwriteBytes uint64 `protobuf:"varint,10,opt,name=overwrite_bytes,json=overwriteBytes,proto3" json:"overwrite_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What the store can hold of the overwrites of groups without a reachable standby, as their witness.
+	// 0 if only the limit of a witness applies.
+	WitnessOverwriteBytes uint64 `protobuf:"varint,500,opt,name=witness_overwrite_bytes,json=witnessOverwriteBytes,proto3" json:"witness_overwrite_bytes,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *FollowerSpace) Reset() {
@@ -1254,6 +1257,13 @@ func (x *FollowerSpace) GetGrowthShares() []*GrowthShare {
 func (x *FollowerSpace) GetOverwriteBytes() uint64 {
 	if x != nil {
 		return x.OverwriteBytes
+	}
+	return 0
+}
+
+func (x *FollowerSpace) GetWitnessOverwriteBytes() uint64 {
+	if x != nil {
+		return x.WitnessOverwriteBytes
 	}
 	return 0
 }
@@ -2974,7 +2984,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0ffollower_number\x18\x03 \x01(\x04R\x0efollowerNumber\":\n" +
 	"\bForkList\x12.\n" +
-	"\x05forks\x18\x01 \x03(\v2\x18.epochvol.wire.GroupForkR\x05forks\"\xa9\x03\n" +
+	"\x05forks\x18\x01 \x03(\v2\x18.epochvol.wire.GroupForkR\x05forks\"\xe2\x03\n" +
 	"\rFollowerSpace\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x01 \x01(\x04R\tfreeBytes\x12'\n" +
@@ -2989,7 +2999,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x13has_several_tenants\x18\b \x01(\bR\x11hasSeveralTenants\x12?\n" +
 	"\rgrowth_shares\x18\t \x03(\v2\x1a.epochvol.wire.GrowthShareR\fgrowthShares\x12'\n" +
 	"\x0foverwrite_bytes\x18\n" +
-	" \x01(\x04R\x0eoverwriteBytes\"V\n" +
+	" \x01(\x04R\x0eoverwriteBytes\x127\n" +
+	"\x17witness_overwrite_bytes\x18\xf4\x03 \x01(\x04R\x15witnessOverwriteBytes\"V\n" +
 	"\vGrowthShare\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x14\n" +

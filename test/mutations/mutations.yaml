@@ -1105,7 +1105,8 @@
       new: ""
 - name: last-remote-range-evicted
   rule: An optional copy becomes permanent once a remote store is lost
-  test: TestRebuiltCopyIsKeptOnceItHasTheOnlyRemoteCopyOfARange
+  package: ./internal/coordinator/reconciler
+  test: TestStandbyRegionTransitions
   edits:
     - file: internal/coordinator/reconciler/standby_region.go
       old: " || p.IsOptionalCopyNeeded"
@@ -1208,6 +1209,27 @@
     - file: internal/replication/peer.go
       old: "\tp.savePosition()\n\tp.sender"
       new: "\tp.sender"
+- name: complete-rebuilt-standby-evicted
+  rule: A complete rebuilt standby is never evicted
+  test: TestCompleteRebuiltCopyIsKeptWhileTheFormerStandbyIsUnreachable
+  edits:
+    - file: internal/replication/discard.go
+      old: " && g.getCompleteEnd() == 0"
+      new: ""
+- name: rebuilt-standby-refuses-overwrites
+  rule: A witness's overwrites may use the space of growth beside a rebuilt standby
+  test: TestOverwritesUseTheSpaceOfGrowthBesideARebuiltCopy
+  edits:
+    - file: internal/capacity/classes.go
+      old: "+u.KeptRebuiltBytes"
+      new: ""
+- name: second-log-on-full-witness
+  rule: A full witness gets no log for a late standby of its region
+  test: TestFullWitnessGetsNoLogBesideALateStandby
+  edits:
+    - file: internal/replication/witness_release.go
+      old: "isTimely = delay < maxLogShortage && s.hasLease(now)"
+      new: "_ = isTimely"
 - name: eviction-shown-as-exposed
   rule: An unheard standby does not expose a group whose remote prefix is whole
   test: TestEvictedCopyLeavesTheVolumeDegraded
@@ -2346,7 +2368,7 @@
       new: ""
 - name: optional-copy-kept
   rule: A node evicts optional copies before writes fail
-  test: TestRebuiltCopyGivesItsSpaceToWrites
+  test: TestIncompleteRebuiltCopyGivesItsSpaceToWrites
   edits:
     - file: internal/replication/space_classes.go
       old: "e.startEviction()"
@@ -2360,7 +2382,8 @@
       new: "case false:"
 - name: former-standby-dropped
   rule: The record keeps its retired followers while a copy is optional
-  test: TestRebuiltCopyGivesItsSpaceToWrites
+  package: ./internal/replicaset
+  test: TestCanRemove
   edits:
     - file: internal/replicaset/discard.go
       old: " && !r.Progress.IsEvictable"
@@ -3754,16 +3777,6 @@
     - file: internal/replication/witness_release.go
       old: "ReleaseAfter: held.Start, "
       new: ""
-- name: eviction-drops-released-log
-  rule: An optional copy keeps the log of the witness that it releases
-  test: TestStandbyIsRebuiltOnTheSparesNode
-  edits:
-    - file: internal/replication/eviction.go
-      old: "\t\tg.metadata.OptionalCopy = &wire.OptionalCopy{End: start}\n"
-      new: ""
-    - file: internal/replication/routing.go
-      old: "case o.isWitnessNeededForEviction():"
-      new: "case false:"
 - name: transient-bytes-count-as-settled
   rule: Overwritten versions and redundant logs cause no refusal, eviction or move
   test: TestWriteWaitsForOverwrittenBlocksOnItsWitness
@@ -3797,8 +3810,8 @@
       old: "return g.limitEstimateBySizes(task)"
       new: "return nil"
 - name: rebuilt-standby-evicted-early
-  rule: A rebuilt standby stays while no write fails because of it
-  test: TestOverwritesSucceedOnNearlyFullRebuiltStandby
+  rule: An incomplete rebuilt standby stays while no write fails because of it
+  test: TestIncompleteRebuiltCopyIsKeptWhileNoWriteNeedsItsSpace
   edits:
     - file: internal/replication/eviction.go
       old: "isWithinLimit(sizeBytes, capacity.FollowerLimit)"

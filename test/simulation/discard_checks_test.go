@@ -45,8 +45,6 @@ type replicaContents struct {
 	epoch      uint64
 	ranges     []store.Range
 	isUnpinned bool
-	// isOptional marks a copy that substitutes for an unreachable one, and may rely on that.
-	isOptional bool
 }
 
 // findContents returns the contents of the node's last process that has served, or nil.
@@ -81,7 +79,7 @@ func (i *instance) observeDiscards() {
 		replica, before := i.getReplica(g), i.contents.replicas[g.id]
 		after := replicaContents{
 			epoch: replica.Record.GetEpoch(), ranges: replica.Ranges,
-			isUnpinned: i.store.HasUnpinnedRanges(g.id), isOptional: replica.OptionalCopy != nil,
+			isUnpinned: i.store.HasUnpinnedRanges(g.id),
 		}
 		i.contents.replicas[g.id] = after
 		// An epoch cuts what it did not inherit, and checkRecordDiscards has judged what a record releases.
@@ -89,7 +87,7 @@ func (i *instance) observeDiscards() {
 			continue
 		}
 		if dropped := subtractRanges(before.ranges, after.ranges); len(dropped) > 0 {
-			s.checkDiscard(g, i.node, replicaContents{epoch: after.epoch, ranges: dropped, isOptional: before.isOptional}, actionDrop)
+			s.checkDiscard(g, i.node, replicaContents{epoch: after.epoch, ranges: dropped}, actionDrop)
 		}
 		// The replica then has no state without its holes. With an empty first range, it had none before.
 		if after.isUnpinned && !before.isUnpinned && after.ranges[0].End > 0 {
@@ -143,7 +141,7 @@ func (s *simulation) checkDiscard(g *groupModel, n *node, discarded replicaConte
 		if isReachable {
 			reachable = append(reachable, held...)
 		}
-		if regionNames[contents.node.region] != g.record.Owner.Region && (isReachable || discarded.isOptional) {
+		if regionNames[contents.node.region] != g.record.Owner.Region && isReachable {
 			remote = append(remote, held...)
 		}
 	}

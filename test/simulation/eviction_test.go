@@ -11,28 +11,11 @@ import (
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/internal/wire"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // Scenarios in which north is lost, west rebuilds the group's copy, and that node then fills up.
 
 const evictionPath = "log: writes need the space of a rebuilt standby, which becomes a witness again"
-
-// createGrowingGroup returns an empty group whose owner is in west.
-func (c *scenario) createGrowingGroup() *groupModel {
-	return c.createGroup(&epochvolv1.CreateVolumesRequest{
-		Group: "growing", Names: c.listVolumeNames("growing", 30),
-		Region: regionNames[west], StandbyRegion: regionNames[east],
-	})
-}
-
-// growUntil writes as much of g as takes n to percent of its capacity, unless n evicts data.
-func (c *scenario) growUntil(g *groupModel, n *node, percent uint64) {
-	usage := n.instance.store.GetUsage()
-	volumeCount := (usage.UsableBytes/100*percent - usage.LiveBytes) / maxVolumeBytes
-	c.applyToVolumes(g, nbd.CommandWrite, g.record.Volumes[:volumeCount])
-	c.task.SleepFor(2 * lossWindow)
-}
 
 // requireWholeRemoteChain reads the stores of the running nodes outside east.
 func (c *scenario) requireWholeRemoteChain() {
@@ -63,13 +46,13 @@ func TestEvictedCopyLeavesTheVolumeDegraded(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, 1, 3*time.Second, func(c *scenario) {
 				c.callFaultPercent = 0
-				growing := c.createGrowingGroup()
 				c.group = c.createGroup(&epochvolv1.CreateVolumesRequest{
 					Group: "large", Names: c.listVolumeNames("large", 30),
 					Region: regionNames[regions[0]], StandbyRegion: regionNames[regions[1]],
 				})
-				c.rebuildGroupOnWitness(untilEnd)
-				c.growUntil(growing, c.witness, 96)
+				c.interruptRebuildOnWitness(untilEnd)
+				c.fillNodeExactly(c.witness, capacity.FollowerLimit+1)
+				c.task.SleepFor(2 * lossWindow)
 				c.requirePath(evictionPath)
 				protection := c.getListedVolume().Protection
 				c.returnNorthWithoutBackfill()
@@ -114,22 +97,22 @@ func TestRebuiltCopyIsKeptOnceItHasTheOnlyRemoteCopyOfARange(t *testing.T) {
 
 func TestRebuiltCopyIsKeptWhileItsOwnerIsSilent(t *testing.T) {
 	runScenario(t, 1, 3*time.Second, func(c *scenario) {
-		c.rebuildOnWitness(untilEnd)
+		c.useLargeGroup(30)
+		c.interruptRebuildOnWitness(untilEnd)
 		c.cutRegionPower(east, untilEnd)
 		c.task.SleepFor(2 * lossWindow)
-		c.fillNodeUntil(c.witness, uint64(capacity.FollowerLimit)+1)
-		if c.task.SleepFor(2 * lossWindow); !c.hasWholeLog(c.witness) {
-			c.reportFailure("the only running replica holds %v", c.witness.instance.getReplica(c.group).Ranges)
+		c.fillNodeExactly(c.witness, capacity.FollowerLimit+1)
+		if c.task.SleepFor(2 * lossWindow); c.pathCounts[evictionPath] > 0 {
+			c.reportFailure("node %s has evicted its copy without an owner", c.witness.name)
 		}
 	})
 }
 
-// After an eviction the node would be a witness, which refuses these overwrites from 91%.
+// A witness would refuse these overwrites from 91%.
 func TestOverwritesSucceedOnNearlyFullRebuiltStandby(t *testing.T) {
 	runScenario(t, 1, 3*time.Second, func(c *scenario) {
-		growing := c.createGrowingGroup()
 		c.rebuildOnWitness(untilEnd)
-		c.growUntil(growing, c.witness, 93)
+		c.fillNodeExactly(c.witness, 93)
 		c.faults.allowsFullDisk = true
 		var err error
 		for _, volume := range c.group.record.Volumes {
@@ -144,19 +127,57 @@ func TestOverwritesSucceedOnNearlyFullRebuiltStandby(t *testing.T) {
 	})
 }
 
-// Nothing proves that the former standby's disk exists, so the rebuilt copy may be the last remote one.
+// No process knows that the former standby's disk is lost, so the rebuilt copy is the last remote one.
 func TestCompleteRebuiltCopyIsKeptWhileTheFormerStandbyIsUnreachable(t *testing.T) {
 	runScenario(t, 1, 3*time.Second, func(c *scenario) {
 		c.faults.allowsFullDisk = true
+		c.faults.maxDiskLossCount++
 		c.rebuildOnWitness(untilEnd)
+		c.loseDisk(c.standby, vfs.NewMemory(), untilEnd)
 		c.fillNodeExactly(c.witness, capacity.FollowerLimit+1)
-		var err error
-		if c.task.SleepFor(2 * lossWindow); !c.hasWholeLog(c.witness) {
-			err = errors.New("the only reachable remote copy was dropped")
+		c.task.SleepFor(2 * lossWindow)
+		c.requireWholeRemoteChain()
+		c.applyToVolumes(c.group, nbd.CommandWrite, c.group.record.Volumes[:5])
+		c.witness.instance.store.DeleteReplica(fillerGroup)
+	})
+}
+
+func TestIncompleteRebuiltCopyIsKeptWhileNoWriteNeedsItsSpace(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.useLargeGroup(30)
+		c.interruptRebuildOnWitness(untilEnd)
+		c.fillNodeExactly(c.witness, capacity.FollowerLimit-1)
+		if c.task.SleepFor(2 * lossWindow); c.pathCounts[evictionPath] > 0 {
+			c.reportFailure("node %s has evicted its copy below its limit", c.witness.name)
 		}
-		knownissue.ExpectFailure(t, "A rebuilt standby is dropped although the former one may be lost", err,
-			"the only reachable remote copy was dropped")
-		c.cluster.Timeouts.RebuildDelay = untilEnd
+		c.witness.instance.store.DeleteReplica(fillerGroup)
+	})
+}
+
+// Only one of two groups gets a rebuilt copy, which takes the space of the other's log.
+func TestOverwritesUseTheSpaceOfGrowthBesideARebuiltCopy(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.faults.allowsFullDisk = true
+		other := c.createGroup(&epochvolv1.CreateVolumesRequest{
+			Group: "other", Names: c.listVolumeNames("other", 60), Region: regionNames[east], StandbyRegion: regionNames[north],
+		})
+		written, empty := other.record.Volumes[:len(other.record.Volumes)-1], other.record.Volumes[len(other.record.Volumes)-1]
+		c.applyToVolumes(other, nbd.CommandWrite, written)
+		c.useLargeGroup(15)
+		c.startRebuildOnWitness(untilEnd)
+		c.waitUntilTrue("the copy is rebuilt", func() bool { return c.hasWholeLog(c.witness) })
+		c.fillNodeExactly(c.witness, capacity.GrowthLimit)
+		c.task.SleepFor(lossWindow)
+		for index := 0; c.witness.getFillPercent() < capacity.FollowerLimit+1; index++ {
+			c.requireSuccess(c.writeAtOwner(other, written[index], nbd.Request{Command: nbd.CommandWrite, Length: maxVolumeBytes / 4}))
+			c.task.SleepFor(time.Second)
+		}
+		if err := c.writeAtOwner(other, empty, nbd.Request{Command: nbd.CommandWrite, Length: 4096}); !errors.Is(err, nbd.ErrNoSpace) {
+			c.reportFailure("a new block has err=%v, expected ENOSPC", err)
+		}
+		if !c.hasWholeLog(c.witness) {
+			c.reportFailure("the rebuilt standby has ranges=%v, expected one", c.getRanges(c.witness))
+		}
 		c.witness.instance.store.DeleteReplica(fillerGroup)
 	})
 }

@@ -15,12 +15,32 @@ import (
 // rebuildOnWitness leaves the witness's node about 80% full, of which 30% is the rebuilt copy.
 func (c *scenario) rebuildOnWitness(outage time.Duration) {
 	c.useLargeGroup(30)
-	c.rebuildGroupOnWitness(outage)
+	c.startRebuildOnWitness(outage)
+	c.waitUntilTrue("the copy is rebuilt", func() bool { return c.hasWholeLog(c.witness) })
+	c.task.SleepFor(lossWindow)
 }
 
-// rebuildGroupOnWitness is rebuildOnWitness for the present group, whose owner may be in north.
-func (c *scenario) rebuildGroupOnWitness(outage time.Duration) {
-	c.cluster.Timeouts.RebuildDelay = 10 * time.Second
+// interruptRebuildOnWitness blocks the rebuild of a group of 30% once the witness's node has over half of it.
+func (c *scenario) interruptRebuildOnWitness(outage time.Duration) {
+	seedRate := c.backfillRate
+	c.backfillRate = 48 << 10
+	c.restartNode(c.witness)
+	c.waitUntilRepaired()
+	c.backfillRate = seedRate
+	c.startRebuildOnWitness(outage)
+	usage := c.witness.instance.store.GetUsage()
+	c.waitUntilTrue("half of the copy is rebuilt", func() bool {
+		return c.witness.instance.store.GetUsage().LiveBytes > usage.LiveBytes+usage.UsableBytes/100*15
+	})
+	c.blockBackfills()
+	c.cluster.Timeouts.RebuildDelay = untilEnd // No second rebuild follows an eviction.
+	if c.task.SleepFor(lossWindow); c.hasWholeLog(c.witness) {
+		c.reportFailure("the scenario needs an incomplete copy on node %s", c.witness.name)
+	}
+}
+
+// startRebuildOnWitness writes the present group, whose owner may be in north, and loses that region.
+func (c *scenario) startRebuildOnWitness(outage time.Duration) {
 	volumes := c.group.record.Volumes
 	c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
 	c.task.SleepFor(lossWindow)
@@ -32,8 +52,7 @@ func (c *scenario) rebuildGroupOnWitness(outage time.Duration) {
 		c.waitUntilTrue("east serves the group", func() bool { return isOwnedByEast(c.group) && c.getListedVolume().GetIsServing() })
 	}
 	c.applyToVolumes(c.group, nbd.CommandWrite, c.group.record.Volumes[:1])
-	c.waitUntilTrue("the copy is rebuilt", func() bool { return c.hasWholeLog(c.witness) })
-	c.task.SleepFor(lossWindow)
+	c.cluster.Timeouts.RebuildDelay = 10 * time.Second
 }
 
 // checkEvictedCopy checks the witness's replica as soon as its copy is evicted.
@@ -45,7 +64,7 @@ func (c *scenario) checkEvictedCopy(task *eventloop.Task) {
 	c.witness.instance.checkReplica(c.group)
 }
 
-func TestRebuiltCopyGivesItsSpaceToWrites(t *testing.T) {
+func TestIncompleteRebuiltCopyGivesItsSpaceToWrites(t *testing.T) {
 	t.Parallel()
 	for name, region := range map[string]int{"of another region": east, "of its own node": west} {
 		t.Run(name, func(t *testing.T) {
@@ -54,7 +73,9 @@ func TestRebuiltCopyGivesItsSpaceToWrites(t *testing.T) {
 					Group: "growing", Names: c.listVolumeNames("growing", 30),
 					Region: regionNames[region], StandbyRegion: regionNames[north],
 				})
-				c.rebuildOnWitness(100 * time.Second)
+				c.useLargeGroup(30)
+				c.interruptRebuildOnWitness(100 * time.Second)
+				c.fillNodeExactly(c.witness, 70)
 				c.tasks.SpawnTask(c.checkEvictedCopy)
 				c.applyToVolumes(growing, nbd.CommandWrite, growing.record.Volumes)
 				c.requirePath("log: writes need the space of a rebuilt standby, which becomes a witness again")

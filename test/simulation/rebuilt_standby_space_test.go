@@ -23,28 +23,19 @@ func (c *scenario) rebuildStandbyInWest() *node {
 	return c.findFollower(wire.Role_ROLE_STANDBY)
 }
 
-func TestRebuiltStandbyOfVolumeWithFullMirrorIsEvicted(t *testing.T) {
+func TestRebuiltStandbyOfVolumeWithFullMirrorIsKept(t *testing.T) {
 	runScenario(t, 2, 3*time.Second, func(c *scenario) {
 		c.faults.allowsFullDisk = true
 		standby := c.rebuildStandbyInWest()
 		c.fillNodeExactly(standby, 96)
-		if c.task.SleepFor(10 * time.Second); c.hasWholeLog(standby) {
-			c.reportFailure("the full node %s keeps its rebuilt copy", standby.name)
-		}
-		if counted := c.group.record.FindCountedFollower(wire.Role_ROLE_STANDBY); counted.GetMember().GetRegion() == regionNames[north] {
-			c.reportFailure("the absent standby would block a takeover: %s", describeRecord(c.group.record))
-		}
-		if actual := c.getListedVolume().GetProtection(); actual != "degraded" {
-			c.reportFailure("the volume is %s after the eviction, expected degraded", actual)
-		}
-		c.returnNorthWithoutBackfill()
+		c.task.SleepFor(10 * time.Second)
 		c.requireWholeRemoteChain()
 		standby.instance.store.DeleteReplica(fillerGroup)
 	})
 }
 
 // The witness's node has no room for a copy, and is not yet so full that the spare takes its role.
-// Its log is released although the copy is optional, so an eviction must keep those writes.
+// Its log is released although the former standby is absent, so the copy must keep those writes.
 func TestStandbyIsRebuiltOnTheSparesNode(t *testing.T) {
 	runScenario(t, 2, 3*time.Second, func(c *scenario) {
 		c.faults.allowsFullDisk = true
@@ -60,8 +51,7 @@ func TestStandbyIsRebuiltOnTheSparesNode(t *testing.T) {
 		})
 		c.cluster.Timeouts.RebuildDelay = untilEnd
 		c.fillNodeExactly(spare, 96)
-		c.waitUntilTrue("the copy is evicted", func() bool { return !c.hasWholeLog(spare) })
-		c.returnNorthWithoutBackfill()
+		c.task.SleepFor(10 * time.Second)
 		c.requireWholeRemoteChain()
 		witness.instance.store.DeleteReplica(fillerGroup)
 		spare.instance.store.DeleteReplica(fillerGroup)

@@ -112,7 +112,7 @@ func (s *departureSearch) selectGroups(n *candidate, role wire.Role, isEnough fu
 	var groups []*group
 	for _, g := range n.groups {
 		if g.record.FindFollower(n.record.Name).GetReplacedNode() != "" {
-			continue // The node evicts an optional copy by itself.
+			continue // A rebuilt standby stays on its node while the former one is absent.
 		}
 		actual, isCounted := FindRole(g.record, n.record.Name)
 		hasMeasuredData := g.load.DataBytes > 0 && g.measuredSearchNumber >= n.excessSearchNumber
