@@ -147,6 +147,7 @@ type modelNode struct {
 	downTime     time.Duration
 	healthSample *wire.HealthSample
 	sealDelay    time.Duration
+	isStopping   bool
 }
 
 // modelPause is one interval in which a move kept a volume from serving.
@@ -307,7 +308,7 @@ func (m *fleetModel) synchronizeNode(n *modelNode, request *wire.SynchronizeRequ
 		ProcessId: 1, StoreId: n.identity.GetStoreId(), Incarnation: n.identity.GetIncarnation(), HasIdentity: n.identity != nil,
 		Revision: n.assignment.GetRevision(), QuorumId: n.assignment.GetQuorumId(), CapacityBytes: uint64(n.capacityBytes),
 		UptimeNanoseconds: int64(m.now), ConnectedNanoseconds: int64(m.now), StorePosition: uint64(m.now),
-		HealthSample: n.healthSample, MonotonicNanoseconds: int64(m.now),
+		HealthSample: n.healthSample, IsStopping: n.isStopping, MonotonicNanoseconds: int64(m.now),
 	}
 	for _, name := range n.partners {
 		contact := &wire.PeerContact{Node: name}

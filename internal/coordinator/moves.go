@@ -12,8 +12,12 @@ import (
 
 // A planned move pauses its group from the seal until the new owner serves. journal/placement.md explains the values.
 const (
-	// Moves start while the paused groups have less than maxPausedWriteShare of the cluster's write rate.
+	// Moves start while the groups that were paused within expectedPauseTime have less than maxPausedWriteShare
+	// of the cluster's write rate. So the pace does not fall when load lengthens each move.
 	maxPausedWriteShare = 0.003
+	expectedPauseTime   = 400 * time.Millisecond
+	// With the older pauses, the share is at most maxOverdueShareFactor times as high.
+	maxOverdueShareFactor = 10
 	// That share is at least minPausedGroupCount mean groups, since in a small cluster any one pause exceeds it.
 	minPausedGroupCount = 8
 	// The clients of a group that an overloaded node sheds wait anyway, so its pause counts with shedPauseWeight.
@@ -61,11 +65,13 @@ type moveQueue struct {
 type pausedGroup struct {
 	*group
 	// nodeNames are the old and the new owner, and epoch is the one that the move ends.
-	nodeNames [2]string
-	epoch     uint64
-	deadline  time.Duration
-	isShed    bool
+	nodeNames        [2]string
+	epoch            uint64
+	startTime        time.Duration
+	isShed, isUrgent bool
 }
+
+func (p pausedGroup) isTimedOut(now time.Duration) bool { return now-p.startTime >= pauseTimeout }
 
 // countMove counts the committed recovery r if it has changed the owner.
 func (q *moveQueue) countMove(r *recovery) {
@@ -82,7 +88,7 @@ func (q *moveQueue) countMove(r *recovery) {
 func (q *moveQueue) isAwaitingOwner(n *node, now time.Duration) bool {
 	return slices.ContainsFunc(q.paused, func(paused pausedGroup) bool {
 		return slices.Contains(paused.nodeNames[:], n.record.Name) &&
-			paused.record.Epoch > paused.epoch && !paused.status.GetIsServing() && now < paused.deadline
+			paused.record.Epoch > paused.epoch && !paused.status.GetIsServing() && !paused.isTimedOut(now)
 	})
 }
 
@@ -112,8 +118,9 @@ func (c *Coordinator) findReadyMove(g *group, now time.Duration) *move {
 	if g.record.PendingUpdateVersion != 0 {
 		return nil // The commit of the fence would abort a move that has sealed the owner.
 	}
-	if !c.isReadyToMove(g, now) {
-		return c.findHandover(g, now)
+	// A handover needs no fetch from another region, and the recorded move follows it.
+	if handover := c.findHandover(g, now); !c.isReadyToMove(g, now) || handover != nil && handover.purpose == purposeShutdown {
+		return handover
 	}
 	standby := c.findStore(g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).Member)
 	if g.record.TargetRegion == g.record.ReturnRegion {
@@ -172,29 +179,52 @@ func (c *Coordinator) runMoves(task *eventloop.Task) {
 	q.isRunning = false
 }
 
-// admitMoves takes from the queue as many moves as the limits allow.
+// isMoveUrgent reports whether the owner of g is about to exit, or already delays its clients.
+func (c *Coordinator) isMoveUrgent(g *group) bool {
+	return c.nodes[g.record.Owner.Node].mustShedAllGroups()
+}
+
+// mustShedAllGroups accepts a nil node.
+func (n *node) mustShedAllGroups() bool { return n != nil && (n.isStopping() || n.isSlow()) }
+
+// admitMoves takes from the queue as many moves as the limits allow. Urgent moves precede the
+// others, and only urgent pauses count against them.
 func (c *Coordinator) admitMoves(now time.Duration) (batches nodeBatches[*recovery]) {
 	q := &c.moves
 	q.paused = slices.DeleteFunc(q.paused, func(paused pausedGroup) bool {
-		return !paused.isBusy && (paused.status.GetIsServing() || now >= paused.deadline)
+		return !paused.isBusy && (paused.status.GetIsServing() || paused.isTimedOut(now))
 	})
-	_, meanRate := c.fleet.GetTotalLoad().ComputeMeans()
-	rateBudget := max(meanRate*max(maxPausedWriteShare*float64(c.fleet.GetTotalLoad().GroupCount), minPausedGroupCount), placement.MinUnitBytesPerSecond)
-	pausedCounts := map[string]int{}
-	countPause := func(paused pausedGroup) {
-		rate := float64(c.getGroupLoad(paused.group).WriteBytesPerSecond)
-		if paused.isShed {
-			rate *= shedPauseWeight
-		}
-		rateBudget -= rate
-		pausedCounts[paused.nodeNames[0]]++
-		pausedCounts[paused.nodeNames[1]]++
+	var urgent []*group
+	if slices.ContainsFunc(c.nodeList, (*node).mustShedAllGroups) {
+		q.waiting = slices.DeleteFunc(q.waiting, func(g *group) bool {
+			isUrgent := c.isMoveUrgent(g)
+			if isUrgent {
+				urgent = append(urgent, g)
+			}
+			return isUrgent
+		})
 	}
+	if urgent = c.admitGroups(urgent, true, &batches, now); len(urgent) > 0 {
+		q.waiting = slices.Insert(q.waiting, 0, urgent...)
+	} else {
+		q.waiting = c.admitGroups(q.waiting, false, &batches, now)
+	}
+	return batches
+}
+
+// admitGroups adds the first moves of waiting to batches, and returns the groups that remain.
+func (c *Coordinator) admitGroups(waiting []*group, isUrgent bool, batches *nodeBatches[*recovery], now time.Duration) []*group {
+	if len(waiting) == 0 {
+		return nil
+	}
+	q, budget := &c.moves, c.newPauseBudget()
 	for _, paused := range q.paused {
-		countPause(paused)
+		if paused.isUrgent || !isUrgent {
+			budget.addPause(paused, c.getGroupLoad(paused.group), now)
+		}
 	}
-	for ; len(q.waiting) > 0 && rateBudget > 0 && len(q.paused) < maxPausedGroupCount; q.waiting = q.waiting[1:] {
-		g := q.waiting[0]
+	for ; len(waiting) > 0 && budget.hasRoom(); waiting = waiting[1:] {
+		g := waiting[0]
 		g.isMoveQueued = false
 		// A group that is skipped returns with the next plan.
 		m := c.findMove(g, now)
@@ -202,15 +232,46 @@ func (c *Coordinator) admitMoves(now time.Duration) (batches nodeBatches[*recove
 			continue
 		}
 		nodeNames := [2]string{g.record.Owner.Node, m.destination.record.Name}
-		if max(pausedCounts[nodeNames[0]], pausedCounts[nodeNames[1]]) < maxPausedCountPerNode {
+		if max(budget.nodeCounts[nodeNames[0]], budget.nodeCounts[nodeNames[1]]) < maxPausedCountPerNode {
 			isShed := m.purpose == purposeHotNode && c.fleet.IsShedding(nodeNames[0], now)
-			paused := pausedGroup{g, nodeNames, g.record.Epoch, now + pauseTimeout, isShed}
-			countPause(paused)
+			paused := pausedGroup{g, nodeNames, g.record.Epoch, now, isShed, isUrgent}
+			budget.addPause(paused, c.getGroupLoad(g), now)
 			q.paused = append(q.paused, paused)
 			r := c.newRecovery(g, m.cause)
 			r.purpose = m.purpose
 			batches.addItem(c.nodes[nodeNames[0]], r)
 		}
 	}
-	return batches
+	return waiting
+}
+
+// pauseBudget compares a set of pauses with the limits. The rates are in bytes per second.
+type pauseBudget struct {
+	maxRate, recentRate, totalRate float64
+	groupCount                     int
+	nodeCounts                     map[string]int
+}
+
+func (c *Coordinator) newPauseBudget() *pauseBudget {
+	load := c.fleet.GetTotalLoad()
+	_, meanRate := load.ComputeMeans()
+	groupCount := max(maxPausedWriteShare*float64(load.GroupCount), minPausedGroupCount)
+	return &pauseBudget{maxRate: max(meanRate*groupCount, placement.MinUnitBytesPerSecond), nodeCounts: map[string]int{}}
+}
+
+func (b *pauseBudget) addPause(paused pausedGroup, load placement.Load, now time.Duration) {
+	rate := float64(load.WriteBytesPerSecond)
+	if paused.isShed {
+		rate *= shedPauseWeight
+	}
+	if b.totalRate += rate; now-paused.startTime < expectedPauseTime {
+		b.recentRate += rate
+	}
+	b.groupCount++
+	b.nodeCounts[paused.nodeNames[0]]++
+	b.nodeCounts[paused.nodeNames[1]]++
+}
+
+func (b *pauseBudget) hasRoom() bool {
+	return b.recentRate < b.maxRate && b.totalRate < maxOverdueShareFactor*b.maxRate && b.groupCount < maxPausedGroupCount
 }

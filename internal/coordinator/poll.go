@@ -40,6 +40,7 @@ type pollState struct {
 	// wasPolled is true once the first call has been answered or has failed.
 	wasPolled bool
 	wakeup    eventloop.Signal
+	calls     pollCalls
 	// groups are those whose record names the node, and ownedGroups those whose record names it as the owner.
 	groups, ownedGroups map[uint64]*group
 	// eagerPollEnds holds, for each owned group whose record the node has just received, the end of its eager polls.
@@ -58,6 +59,7 @@ type pollState struct {
 	// groupRequestTime is when the last answered request for the groups' statuses was sent.
 	groupRequestTime                time.Duration
 	isRefreshRequested, isVerifying bool
+	isAnnouncingStop                bool
 	// storePosition is the highest durable position of record.StoreId that the node or a peer has reported.
 	storePosition uint64
 	// processTime is when status.ProcessId first answered.
@@ -146,85 +148,6 @@ func (c *Coordinator) needsFormatRaise(n *node) bool {
 	return n.getFormatVersion() < min(c.getFormatVersion(), n.status.MaxFormatVersion)
 }
 
-func (c *Coordinator) createPollRequest(n *node, wasAnswered bool, now time.Duration) *wire.SynchronizeRequest {
-	request := &wire.SynchronizeRequest{Registration: c.createRegistration(n), UnansweringOwners: c.unansweringOwners}
-	// A first assignment counts as contact, so a short call must have shown that the node runs.
-	if wasAnswered || n.status.GetRevision() != 0 {
-		request.Assignment = c.createAssignment(n)
-	}
-	request.LateRegions = n.region.listLateRegions(now)
-	request.MayStop = c.canStop(n, now)
-	request.MinIncarnation, request.ObsoleteGroups = n.getMinIncarnation(), c.listObsoleteGroups(n)
-	request.ReadLease, n.readLease = n.readLease, nil
-	request.MeasuresReadLimit, n.health.readLimit.isRequested = n.health.readLimit.isRequested, false
-	maps.DeleteFunc(n.eagerPollEnds, func(_ uint64, end time.Duration) bool { return now >= end })
-	for _, record := range request.Assignment.GetGroups() {
-		if record.Owner.Node == n.record.Name {
-			n.eagerPollEnds[record.Id] = now + eagerPollTime
-		}
-	}
-	request.IncludeGroups, n.isRefreshRequested = n.isRefreshRequested || now-n.groupRequestTime >= groupPollInterval, false
-	request.BaseReportId = n.report.id
-	if !request.IncludeGroups {
-		request.GroupIds = slices.Sorted(maps.Keys(n.eagerPollEnds))
-	}
-	return request
-}
-
-func (c *Coordinator) pollNode(task *eventloop.Task, n *node) {
-	wasAnswered := false
-	for !n.isRemoved {
-		startTime, startUnixNanoseconds := c.getTime(), c.getUnixNanoseconds()
-		request := c.createPollRequest(n, wasAnswered, startTime)
-		timeout := pollTimeout + recordTimeout*time.Duration(len(request.Assignment.GetGroups()))
-		if request.Assignment != nil && n.status.Revision == 0 {
-			n.firstAssignment.beginCall(c.options.Cluster.Timeouts.RegionTimeout, startTime)
-		}
-		response, err := c.callNode(task, n, &wire.NodeRequest{Kind: &wire.NodeRequest_Synchronize{Synchronize: request}}, timeout)
-		wasAnswered = response != nil
-		n.firstAssignment.endCall(wasAnswered, c.getTime())
-		if n.isRemoved {
-			return // The cache and the placement no longer have the node that the reply describes.
-		}
-		if response.GetError() != n.lastError && response != nil {
-			if n.lastError = response.Error; err != nil {
-				c.logger.Warn("a node refused its records", "error", err)
-			}
-		}
-		if !n.wasPolled {
-			n.wasPolled = true
-			c.stateChanged.NotifyWaiters()
-		}
-		if response.GetStatus() != nil {
-			sample := clockSample{response.Status.MonotonicNanoseconds, startUnixNanoseconds, c.getUnixNanoseconds()}
-			n.clock.addSample(response.Status.ProcessId, sample)
-			c.applyStatus(n, response.Status, request.IncludeGroups, startTime)
-			c.registerNode(task, n)
-			c.announceStop(task, n)
-		}
-		if err != nil {
-			task.SleepFor(pollInterval / 2)
-			continue
-		}
-		c.waitForNextPoll(task, n, startTime)
-	}
-}
-
-// waitForNextPoll omits pollIntervalPerNode for both owners of a planned move, whose clients
-// wait until the record arrives. The pace of the moves bounds the number of those calls.
-func (c *Coordinator) waitForNextPoll(task *eventloop.Task, n *node, lastTime time.Duration) {
-	getDelay := func(interval time.Duration) time.Duration { return max(0, lastTime+interval-c.getTime()) }
-	task.SleepFor(getDelay(minPollInterval))
-	if task.WaitUntil(&n.wakeup, getDelay(pollIntervalPerNode*time.Duration(len(c.nodeList))), func() bool { return c.moves.isAwaitingOwner(n, c.getTime()) }) {
-		return
-	}
-	interval := pollInterval
-	if len(n.eagerPollEnds) > 0 || n.status.GetRevision() == 0 {
-		interval = min(max(eagerPollInterval, c.getMaxStatusAge()/2), pollInterval)
-	}
-	task.WaitUntil(&n.wakeup, getDelay(interval), func() bool { return n.isRefreshRequested || c.hasChangesFor(n) })
-}
-
 func (c *Coordinator) createAssignment(n *node) *wire.Assignment {
 	if !c.hasChangesFor(n) || c.checkQuorum() != nil {
 		return nil
@@ -262,7 +185,8 @@ func (c *Coordinator) createAssignment(n *node) *wire.Assignment {
 	return assignment
 }
 
-func (c *Coordinator) applyStatus(n *node, status *wire.NodeStatus, hasGroups bool, requestTime time.Duration) {
+// applyStatus applies all of status but its groups.
+func (c *Coordinator) applyStatus(n *node, status *wire.NodeStatus) {
 	now := c.getTime()
 	if status.ProcessId != n.status.GetProcessId() {
 		c.noteNewProcess(n, now)
@@ -270,8 +194,7 @@ func (c *Coordinator) applyStatus(n *node, status *wire.NodeStatus, hasGroups bo
 	c.discountCrashLoops(status.Contacts, now)
 	n.status, n.replyTime = status, now
 	c.noteOwnerPositions(status)
-	defer c.stateChanged.NotifyWaiters()
-	if status.ProcessId != n.record.ProcessId || status.QuorumId != c.cluster.GetQuorumId() {
+	if !c.isFromRegisteredProcess(n, status) {
 		return
 	}
 	n.noteStorePosition(n.record.StoreId, status.StorePosition)
@@ -290,13 +213,10 @@ func (c *Coordinator) applyStatus(n *node, status *wire.NodeStatus, hasGroups bo
 			other.lastUpTime = max(other.lastUpTime, other.remoteContactTime)
 		}
 	}
-	if hasGroups {
-		n.groupRequestTime = requestTime
-		c.applyGroupReport(n, status, now)
-	} else {
-		c.applyGroupStatuses(status.Groups, now)
-	}
-	status.Groups = nil
+}
+
+func (c *Coordinator) isFromRegisteredProcess(n *node, status *wire.NodeStatus) bool {
+	return status.ProcessId == n.record.ProcessId && status.QuorumId == c.cluster.GetQuorumId()
 }
 
 // trackFailure returns the time since which a condition has held, or 0 if it does not hold.

@@ -17,13 +17,17 @@ import (
 func (n *node) isStopping() bool { return n.status.GetIsStopping() }
 
 // announceStop records that the stop of n is no failure, which also tells the owners to release their mirrors on it.
-func (c *Coordinator) announceStop(task *eventloop.Task, n *node) {
-	if !n.isStopping() || n.record.IsStopping() || c.canStop(n, c.getTime()) {
+func (c *Coordinator) announceStop(n *node) {
+	if !n.isStopping() || n.record.IsStopping() || n.isAnnouncingStop || c.canStop(n, c.getTime()) {
 		return
 	}
 	next := proto.CloneOf(n.record)
 	next.StoppingIncarnation = next.Incarnation
-	c.commitTransactions(task, createPut(quorum.TableNodes.GetKey(next.Name), n.revision, next))
+	n.isAnnouncingStop = true
+	c.SpawnTask(func(task *eventloop.Task) {
+		c.commitTransactions(task, createPut(quorum.TableNodes.GetKey(next.Name), n.revision, next))
+		n.isAnnouncingStop = false
+	})
 }
 
 // canStop reports whether n is stopping, and no client would gain from a further wait.

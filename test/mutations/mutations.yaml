@@ -2959,7 +2959,7 @@
   package: ./internal/coordinator
   test: TestPollReplyOfARemovedNodeIsIgnored
   edits:
-    - file: internal/coordinator/poll.go
+    - file: internal/coordinator/poll_call.go
       old: "if n.isRemoved {"
       new: "if false {"
 - name: region-ignores-returning-standby
@@ -5229,7 +5229,7 @@
   rule: Late writes preempt the backfills of every node of their region
   test: TestLateLogPreemptsTheBackfillsOfEveryNode
   edits:
-    - file: internal/coordinator/poll.go
+    - file: internal/coordinator/poll_call.go
       old: "request.LateRegions = n.region.listLateRegions(now)"
       new: ""
 
