@@ -2962,6 +2962,46 @@
     - file: internal/coordinator/poll_call.go
       old: "if n.isRemoved {"
       new: "if false {"
+- name: poll-waits-for-large-call
+  rule: A node is polled beside a call that lasts long
+  package: ./internal/coordinator
+  test: TestNodeStaysUpWhileItSendsLargeReport
+  edits:
+    - file: internal/coordinator/poll_call.go
+      old: "mayOverlap && n.isReachable("
+      new: "mayOverlap && false && n.isReachable("
+- name: late-poll-reply-replaces-newer
+  rule: A late reply does not replace a newer status
+  package: ./internal/coordinator
+  test: TestNodeStaysUpWhileItSendsLargeReport
+  edits:
+    - file: internal/coordinator/poll_call.go
+      old: "return startTime >= other.arrivalTime ||"
+      new: "return true ||"
+- name: overlapping-poll-clears-refusal
+  rule: Only a poll that could carry the assignment ends a node's refusal
+  package: ./internal/coordinator
+  test: TestRefusalOfSlowAssignmentOutlastsOverlappingPolls
+  edits:
+    - file: internal/coordinator/poll_call.go
+      old: " && (err != nil || !call.omitsAssignment)"
+      new: ""
+- name: slow-moves-lower-the-pace
+  rule: The pace of planned moves does not depend on their duration
+  package: ./internal/coordinator
+  test: TestFailbackKeepsItsPaceWhenMovesAreSlow
+  edits:
+    - file: internal/coordinator/moves.go
+      old: "now-paused.startTime < expectedPauseTime"
+      new: "now >= 0"
+- name: shutdown-waits-for-failback
+  rule: The handovers of a stopping node precede other moves
+  package: ./internal/coordinator
+  test: TestHandoversOfStoppingNodePrecedeFailback
+  edits:
+    - file: internal/coordinator/moves.go
+      old: "n != nil && (n.isStopping() || n.isSlow())"
+      new: "false"
 - name: region-ignores-returning-standby
   rule: A region stays resyncing while it may get a standby's role back
   test: TestRegionWaitsForStandbyThatGetsItsRoleBack
