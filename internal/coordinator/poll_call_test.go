@@ -71,7 +71,7 @@ func TestNodeStaysUpWhileItReceivesLargeAssignment(t *testing.T) {
 }
 
 func TestNodeStaysUpWhileItSendsLargeReport(t *testing.T) {
-	const reportTime = replyTimeout + time.Second
+	const reportTime = replyTimeout + time.Second + pollInterval/2 // It arrives between two other replies.
 	t.Parallel()
 	m := newFleetModel(t, 1)
 	m.createVolumes("north", make([]placement.Load, 10))
