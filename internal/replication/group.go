@@ -330,7 +330,8 @@ func (g *group) applyRole() {
 	case membership.GetRole() != wire.Role_ROLE_MIRROR:
 		g.releaseMirrorTail()
 	case g.mirror == nil:
-		g.mirror = &mirrorTail{nodeBytes: &e.mirrors.tailBytes}
+		// The owner's gate for an earlier membership no longer applies.
+		g.mirror, g.tail.heldReport = &mirrorTail{nodeBytes: &e.mirrors.tailBytes}, nil
 	default:
 		g.scheduleConfirmation() // The record decides whether the mirror holds a copy.
 	}

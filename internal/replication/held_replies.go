@@ -37,10 +37,10 @@ func (o *owner) findFirstHeldSequence(now time.Duration) store.Sequence {
 }
 
 // getUrgentEnd returns the last record that may be sent ahead of the fair order. That is the last
-// acknowledged one, but a promoted mirror knows which inherited records were held.
+// acknowledged one, but some inherited records are known to have no reply.
 func (o *owner) getUrgentEnd() store.Sequence {
-	if held := o.group.tail.heldReport; o.confirmed < o.fork && held.GetFirstHeldSequence() > 0 && store.Epoch(held.Epoch) == o.epoch-1 {
-		return min(o.acknowledged, store.Sequence(held.FirstHeldSequence-1))
+	if first := o.inheritedLog.firstUnanswered; o.confirmed < o.fork && first > 0 {
+		return min(o.acknowledged, first-1)
 	}
 	return o.acknowledged
 }
@@ -91,6 +91,9 @@ func (p *peer) sendHeldReplies() {
 func (e *Engine) applyHeldReplies(l *link, list *wire.TailList) {
 	for _, held := range list.Tails {
 		if g := e.groups[store.GroupID(held.GroupId)]; g != nil {
+			if previous := g.tail.heldReport; previous.GetEpoch() == held.Epoch && previous.GetFirstHeldSequence() != 0 {
+				g.noteHeldArrivals(store.Sequence(previous.FirstHeldSequence))
+			}
 			g.tail.heldReport = held
 		}
 	}

@@ -9,12 +9,15 @@ import (
 )
 
 // An epoch inherits the whole log of the previous one, answered or not. Each owner leaves a replyMark
-// for its successor, on its own node and on its mirror. A crash leaves none for the last writes, so
-// a write that no mark covers counts as answered when it reached the new owner's node.
+// for its successor, on its own node and on its mirror. A crash leaves none for the last writes, but the
+// mirror knows which replies were held (reply_gate.go). Any other write that no mark covers counts as
+// answered when it reached the new owner's node, or was last reported as held.
 
 // inheritedLog is what the recovery has learned from the followers.
 type inheritedLog struct {
 	remoteEnd store.Sequence
+	// No write from firstUnanswered on was answered before its confirmation. It is 0 if that is unknown.
+	firstUnanswered store.Sequence
 	// clockOffset is the previous owner's wall clock minus this process's monotonic clock.
 	clockOffset    time.Duration
 	epochStartTime time.Duration
@@ -54,6 +57,8 @@ func decodeReplyMark(mark *wire.ReplyMark, encodeTime time.Duration) replyMark {
 type arrival struct {
 	end       store.Sequence
 	startTime time.Duration
+	// None of them was answered before minReplyTime.
+	minReplyTime time.Duration
 }
 
 // maxArrivalCount spans LossWindow. Later records join the last arrival, which overstates their lag.
@@ -67,7 +72,24 @@ func (g *group) recordArrival(horizon, end store.Sequence) {
 	case count == maxArrivalCount, count > 0 && now == g.arrivals[count-1].startTime:
 		g.arrivals[count-1].end = end
 	default:
-		g.arrivals = append(g.arrivals, arrival{end, now})
+		g.arrivals = append(g.arrivals, arrival{end, now, now})
+	}
+}
+
+// noteHeldArrivals records that no write from first on has been answered until now.
+func (g *group) noteHeldArrivals(first store.Sequence) {
+	index := slices.IndexFunc(g.arrivals, func(a arrival) bool { return a.end >= first })
+	if index < 0 || len(g.arrivals) >= maxArrivalCount || g.arrivals[index].minReplyTime == g.engine.lastTickTime {
+		return
+	}
+	if index == 0 || g.arrivals[index-1].end < first-1 {
+		answered := g.arrivals[index]
+		answered.end = first - 1
+		g.arrivals = slices.Insert(g.arrivals, index, answered)
+		index++
+	}
+	for ; index < len(g.arrivals); index++ {
+		g.arrivals[index].minReplyTime = g.engine.lastTickTime
 	}
 }
 
@@ -81,6 +103,11 @@ func (g *group) createLagState() lagState {
 		remoteEnd: store.Sequence(recorded.RemoteEnd), epochStartTime: e.getTime(),
 		clockOffset: time.Duration(recorded.PreviousUnixNanoseconds - recorded.OwnerNanoseconds),
 	}
+	log.firstUnanswered = store.Sequence(recorded.FirstUnansweredSequence)
+	if held := g.tail.heldReport; held != nil && store.Epoch(held.Epoch) == g.getEpoch()-1 {
+		// A promoted mirror may have echoed a report after its seal.
+		log.firstUnanswered = store.Sequence(held.FirstHeldSequence)
+	}
 	if recorded.PreviousUnixNanoseconds == 0 {
 		// The followers have restarted too, so only the node's wall clock spans the downtime.
 		log.clockOffset = time.Duration(e.scheduler.GetWallTime().UnixNano()) - e.getTime()
@@ -90,6 +117,21 @@ func (g *group) createLagState() lagState {
 		state.uncountedLag = age
 	}
 	return state
+}
+
+// getFirstUnanswered returns the value of SealResult.FirstUnansweredSequence.
+func (g *group) getFirstUnanswered() uint64 {
+	switch held := g.tail.heldReport; {
+	case g.replyMark.epoch == g.getEpoch():
+		return max(uint64(g.replyMark.sequence), g.metadata.Record.GetFork()) + 1
+	case g.mirror == nil:
+		return 0
+	case store.Epoch(held.GetEpoch()) == g.getEpoch() && held.FirstHeldSequence != 0:
+		return held.FirstHeldSequence
+	case g.membership.State == wire.FollowerState_FOLLOWER_STATE_COUNTED && g.isMirrorSynchronized():
+		return uint64(g.mirror.getEnd()) + 1
+	}
+	return 0
 }
 
 func (g *group) getInheritedMark(log inheritedLog) replyMark {
@@ -143,12 +185,13 @@ func (o *owner) getInheritedLagAfter(deliveredEnd store.Sequence, now time.Durat
 		return 0
 	case entry.record.Sequence <= mark.sequence:
 		return now - mark.replyTime
-	case entry.record.Sequence <= mark.unansweredEnd, o.group.isOwnedLargeRecord(&entry.record):
+	case entry.record.Sequence <= mark.unansweredEnd, o.group.isOwnedLargeRecord(&entry.record),
+		o.inheritedLog.firstUnanswered != 0 && entry.record.Sequence >= o.inheritedLog.firstUnanswered:
 		return 0
 	}
 	for _, a := range o.group.arrivals {
 		if a.end >= entry.record.Sequence {
-			return now - a.startTime
+			return now - a.minReplyTime
 		}
 	}
 	// An earlier process has stored the write, or the recovery has fetched it.

@@ -247,7 +247,7 @@ func (g *group) describeMirror() *wire.SealResult {
 		EndUnixNanoseconds:   replica.EndUnixNanoseconds,
 		IsMirrorSynchronized: isCounted && g.isMirrorSynchronized(),
 		IsMirrorComplete:     g.isMirrorComplete(),
-		LargeRecordSequences: g.listLargeTailRecords(),
+		LargeRecordSequences: g.listLargeTailRecords(), FirstUnansweredSequence: g.getFirstUnanswered(),
 	}
 	if m.start > g.end {
 		result.Ranges = append(result.Ranges, &wire.SequenceRange{Start: uint64(m.start)})

@@ -125,6 +125,7 @@ func (g *group) describeReplica(now time.Duration) *wire.SealResult {
 		LeaseRemainingNanoseconds: int64(max(0, g.leaseExpiry-now)), Times: g.describeSealTimes(now),
 		OwnerConfirmed: g.endProof.ownerConfirmed, IsEndUnproven: !g.endProof.isProven, DataBytes: g.size.dataBytes,
 		LargeRecordSequences: g.listOwnedLargeRecords(), TimelyTailEnd: uint64(g.transfer.GetTimelyTailEnd()),
+		FirstUnansweredSequence: g.getFirstUnanswered(),
 	}
 	if result.HasUnpinnedRanges {
 		result.SnapshotSequence = uint64(g.findLastHeldSnapshot())

@@ -9,7 +9,7 @@
 **Fix.** An inherited write now counts unless a mark says that it was not answered. Without a mark, its age starts when it reached the mirror.
 An owner that stops sends its final mark to the mirror, so a handover is exact. A mark now has the age of the oldest reply instead of the newest.
 
-**Cost.** After a crash, a write that was never answered can count as lag, and as a breach. Only the dead process knew.
+**Cost.** After a crash, a write that was never answered can count as lag, and as a breach. [A later fix](false-breach-after-crash-in-burst.md) removed most of that.
 
 **What remained** is in [the next entry](lag-omits-downtime.md).
 

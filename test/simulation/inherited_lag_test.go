@@ -11,13 +11,15 @@ import (
 func TestLagFollowsTheWritesToTheMirror(t *testing.T) {
 	t.Parallel()
 	handOver := func(c *scenario) { c.terminateNode(c.owner, untilEnd) }
+	crash := func(c *scenario) { c.owner.killProcess(); c.beginOutage(c.owner, untilEnd) }
 	for name, test := range map[string]struct {
 		endOwner      func(*scenario)
 		expectedCount uint64
 	}{
 		"handover":                 {handOver, 1},
 		"handover, unacknowledged": {handOver, 0},
-		"crash":                    {func(c *scenario) { c.owner.killProcess(); c.beginOutage(c.owner, untilEnd) }, 1},
+		"crash":                    {crash, 1},
+		"crash, unacknowledged":    {func(c *scenario) { c.task.SleepFor(300 * time.Millisecond); crash(c) }, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenarioInMode(t, "sync", 2, time.Minute, func(c *scenario) {

@@ -113,6 +113,30 @@ func TestStandbyCountsABreachThatItsFetchHasEnded(t *testing.T) {
 	})
 }
 
+// The owner's disk has a write that its mirror never received.
+func TestRestartedOwnerCountsNoBreachForAWriteThatItsMirrorLacks(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		_, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).UpdateVolume,
+			&epochvolv1.UpdateVolumeRequest{Name: "first", LocalCopies: 1})
+		c.requireSuccess(err)
+		c.task.SleepFor(lossWindow)
+		c.blockSessions(c.isOwnerSession)
+		write := c.submitWrite(c.connection, 2)
+		c.task.SleepFor(200 * time.Millisecond)
+		if write.sequence == 0 || write.isAcknowledged {
+			c.reportFailure("sequence=%d isAcknowledged=%t, and the scenario needs a stored write without a reply", write.sequence, write.isAcknowledged)
+		}
+		c.crashOwner(2 * lossWindow)
+		c.waitUntilEpoch(2)
+		c.blockSessions(nil)
+		c.task.SleepFor(lossWindow)
+		if c.group.record.Owner.Node != c.owner.name {
+			c.reportFailure("the owner is %s, and the scenario needs the restart of %s", c.group.record.Owner.Node, c.owner.name)
+		}
+		c.requireBreachCount(c.owner, 0)
+	})
+}
+
 func TestShutdownCountsNoBreachForAnUnansweredWrite(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		c.blockSessions(c.isOwnerSession)

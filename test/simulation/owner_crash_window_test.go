@@ -240,8 +240,16 @@ func TestLossWindowHoldsThroughEachInterruptionOfTheOwner(t *testing.T) {
 					runScenario(t, 2, time.Minute, func(c *scenario) {
 						connections := startLoad(c)
 						c.scheduleEvent(delay, func() { interruptOwner(c) })
-						t.Logf("worstLag=%s", c.measureWorstLag(connections, 2*lossWindow))
+						worstLag := c.measureWorstLag(connections, 2*lossWindow)
+						t.Logf("worstLag=%s", worstLag)
 						c.network.wanBytesPerSecond = 0
+						c.task.SleepFor(time.Second)
+						for _, n := range c.nodes {
+							// The reported lag ends with the confirmation, which can follow the delivery by a second.
+							if n.instance != nil && worstLag < lossWindow-time.Second {
+								c.requireBreachCount(n, 0)
+							}
+						}
 					})
 				})
 			}
