@@ -21,6 +21,7 @@ type Task struct {
 	resume    func() (struct{}, bool)
 	stop      func()
 	suspend   func(struct{}) bool
+	isUrgent  bool
 }
 
 // taskStopped unwinds the stack of a task whose scheduler was stopped.
@@ -60,8 +61,11 @@ func (s *Scheduler) StopTasks() {
 	}
 }
 
+// SetUrgent selects whether the task, and those of its RunParallel, resume ahead of a backlog of callbacks.
+func (t *Task) SetUrgent(isUrgent bool) { t.isUrgent = isUrgent }
+
 // AwaitCallback calls start and waits until the function that it passed to start is first called.
-func (t *Task) AwaitCallback(start func(wake func())) { t.awaitWakeup(start, false) }
+func (t *Task) AwaitCallback(start func(wake func())) { t.awaitWakeup(start, t.isUrgent) }
 
 func (t *Task) awaitWakeup(start func(wake func()), isUrgent bool) {
 	isWoken, isSuspended := false, false
@@ -113,6 +117,7 @@ func (t *Task) RunParallel(count, concurrency int, body func(task *Task, index i
 		nextIndex, finishedCount := 0, 0
 		for range min(count, concurrency) {
 			t.scheduler.SpawnTask(func(task *Task) {
+				task.isUrgent = t.isUrgent
 				for nextIndex < count {
 					index := nextIndex
 					nextIndex++

@@ -68,7 +68,11 @@ func (i *instance) Call(ctx context.Context, request *wire.NodeRequest) (*wire.N
 	if err := i.slowdown.WaitUntilConnected(ctx); err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
-	response, err := callEngine(ctx, i, func(reply func(*wire.NodeResponse)) { i.engine.HandleRequest(request, reply) })
+	post := i.loop.PostUrgent
+	if request.GetSynchronize() == nil && request.GetFetch() == nil {
+		post = i.loop.PostCallback // A seal would discard the log that it overtakes, and the fetch would transfer that again.
+	}
+	response, err := callEngineWith(ctx, i, post, func(reply func(*wire.NodeResponse)) { i.engine.HandleRequest(request, reply) })
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}

@@ -186,9 +186,14 @@ func (i *instance) shutDownEngine(storeFailures <-chan error) error {
 var errStopping = errors.New("the node is stopping")
 
 // callEngine runs start on the loop, and waits until it calls reply, which it does at most once.
-func callEngine[T any](ctx context.Context, i *instance, start func(reply func(T))) (result T, err error) {
+func callEngine[T any](ctx context.Context, i *instance, start func(reply func(T))) (T, error) {
+	return callEngineWith(ctx, i, i.loop.PostCallback, start)
+}
+
+// callEngineWith is callEngine with post as the way to the loop.
+func callEngineWith[T any](ctx context.Context, i *instance, post func(func()), start func(reply func(T))) (result T, err error) {
 	results := make(chan T, 1)
-	i.loop.PostCallback(func() { start(func(result T) { results <- result }) })
+	post(func() { start(func(result T) { results <- result }) })
 	select {
 	case result = <-results:
 		return result, nil

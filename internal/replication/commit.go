@@ -15,6 +15,8 @@ type commitState struct {
 	durablePosition    store.Position
 	startCount         uint64
 	rate               flow.ServiceRate
+	// startedLogBytes is the size of the log records in the commit that started last.
+	startedLogBytes int
 
 	// What waits for the next commit.
 	pendingBytes int
@@ -87,6 +89,7 @@ func (e *Engine) startCommit(now time.Duration) {
 		e.scheduler.PostCallback(callback)
 	}
 	c.resetForStart(now)
+	c.startedLogBytes = int(totalBytes)
 	for _, o := range owners {
 		o.isAwaitingCommit, o.committing = false, o.appended
 		o.mirror.scheduleSend()

@@ -29,6 +29,7 @@ func (n transferNode) IsReady() bool { return n.engine.IsReady() }
 func (n transferNode) HasClients() bool {
 	return n.engine.tickCount < n.engine.sharing.clientEndTickCount
 }
+func (n transferNode) GetCommittedLogBytes() int   { return n.engine.commit.startedLogBytes }
 func (n transferNode) GetNextCommitNumber() uint64 { return n.engine.commit.startCount }
 
 func (n transferNode) AwaitCommitStart(task *eventloop.Task) {

@@ -52,6 +52,7 @@ type groupFetch struct {
 // FetchGroups completes each candidate replica through its fork, from sealed replicas. It keeps every
 // state that another recovery may commit as its fork. Unfinished fetches continue after it returns.
 func (m *Manager) FetchGroups(task *eventloop.Task, request *wire.FetchRequest) *wire.NodeResponse {
+	task.SetUrgent(true)
 	jobs := make([]*fetchJob, len(request.Groups))
 	for index, fetch := range request.Groups {
 		jobs[index] = m.startRecoveryFetch(fetch)

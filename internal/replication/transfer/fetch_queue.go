@@ -43,11 +43,11 @@ type FetchQueue struct {
 }
 
 func (q *FetchQueue) getWindowBytes() int {
-	meter := &q.source.rate
+	meter, now := &q.source.rate, q.source.manager.getTime()
 	windowBytes := int(float64(meter.getBytesPerSecond()) * fetchWindowTime.Seconds())
 	// Until the meter takes a sample, the window triples in each round trip, like TCP's slow start.
-	growthBytes := 2 * meter.getUnsampledBytes(q.source.manager.getTime())
-	return min(max(windowBytes, minSourceBytes)+growthBytes, maxFetchBytes)
+	growthBytes := 2 * meter.getUnsampledBytes(now)
+	return min(max(max(windowBytes, minSourceBytes)+growthBytes, q.source.urgentWindow.getSizeBytes(now)), maxFetchBytes)
 }
 
 func (q *FetchQueue) getMaxRunningCount() int {
@@ -67,7 +67,7 @@ func (q *FetchQueue) getRequestBytesFrom(source *Source) int {
 func (q *FetchQueue) addJob(job *fetchJob) {
 	job.source = q.source
 	if len(q.waiting) == 0 {
-		q.source.manager.options.Scheduler.PostCallback(q.startJobs)
+		q.source.manager.options.Scheduler.PostUrgent(q.startJobs)
 	}
 	index, _ := slices.BinarySearchFunc(q.waiting, job, func(a, b *fetchJob) int {
 		return cmp.Or(cmp.Compare(a.rank, b.rank), -1) // It follows the jobs of the same rank.
@@ -106,6 +106,7 @@ func (q *FetchQueue) startJobs() {
 		q.waiting = q.waiting[1:]
 		q.runningCount++
 		m.options.Scheduler.SpawnTask(func(task *eventloop.Task) {
+			task.SetUrgent(q == &q.source.recoveryFetches)
 			job.err = job.runFetch(task, q)
 			job.isDone = true
 			q.runningCount--

@@ -82,6 +82,9 @@ type testNode struct {
 	link *slowLink
 	// deliverReply replaces that delivery, unless it is nil.
 	deliverReply func(*Result)
+	// Unless commitInterval is 0, the node has clients, and starts a commit with committedLogBytes at that interval.
+	commitInterval    time.Duration
+	committedLogBytes int
 }
 
 // startNodePair returns an owner that has writeCount writes, and an empty standby.
@@ -169,12 +172,25 @@ func (*testNode) AwaitSpace(*eventloop.Task)         {}
 func (*testNode) AwaitReadTurn(*eventloop.Task, int) {}
 func (*testNode) CheckStoreError(err error) error    { return err }
 
-func (*testNode) IsReady() bool                           { return true }
-func (n *testNode) IsRemote() bool                        { return !n.isLocal }
-func (n *testNode) IsOnlyCopy() bool                      { return n.isOnlyCopy }
-func (*testNode) HasClients() bool                        { return false }
-func (n *testNode) GetNextCommitNumber() uint64           { return n.commitCount }
-func (n *testNode) AwaitCommitStart(task *eventloop.Task) { n.AwaitDurable(task) }
+func (*testNode) IsReady() bool               { return true }
+func (n *testNode) IsRemote() bool            { return !n.isLocal }
+func (n *testNode) IsOnlyCopy() bool          { return n.isOnlyCopy }
+func (n *testNode) HasClients() bool          { return n.commitInterval != 0 }
+func (n *testNode) GetCommittedLogBytes() int { return n.committedLogBytes }
+
+func (n *testNode) GetNextCommitNumber() uint64 {
+	if n.HasClients() {
+		return uint64(n.loop.now / n.commitInterval)
+	}
+	return n.commitCount
+}
+
+func (n *testNode) AwaitCommitStart(task *eventloop.Task) {
+	if n.HasClients() {
+		task.SleepFor(n.commitInterval - n.loop.now%n.commitInterval)
+	}
+	n.AwaitDurable(task)
+}
 
 func (n *testNode) AwaitDurable(*eventloop.Task) {
 	n.commitCount++

@@ -22,6 +22,8 @@ type Node interface {
 	AwaitCommitStart(task *eventloop.Task)
 	// HasClients reports whether the node has recently served a read, or stored a write in any role.
 	HasClients() bool
+	// GetCommittedLogBytes returns the size of the log records, of any role, in the commit that started last.
+	GetCommittedLogBytes() int
 	// IsReady is false before the node has its assignment, and after it has stopped.
 	IsReady() bool
 	// AwaitLogSpace returns once the store accepts more unconfirmed log, which may use the reserve.

@@ -127,7 +127,7 @@ func (m *Manager) scheduleJobs(now time.Duration) {
 		if areFlushesWaiting && job.yieldsToFlushes() {
 			g.backfill.isDeferred = true
 		} else if job.remainingBytes > 0 {
-			g.backfill.isDeferred = !slots.takeSlot(g)
+			g.backfill.isDeferred = g.yieldsToRecovery() || !slots.takeSlot(g)
 		}
 	}
 }

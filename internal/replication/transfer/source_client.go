@@ -32,8 +32,9 @@ type Source struct {
 	isHedging     bool
 	bypassEndTime time.Duration
 
-	rate   rateMeter
-	window chunkWindow
+	rate         rateMeter
+	window       chunkWindow
+	urgentWindow urgentWindow
 	// A recovery does not wait for relays or for copies of archives.
 	recoveryFetches, backgroundFetches FetchQueue
 }
@@ -190,6 +191,7 @@ func (g *Group) awaitReply(task *eventloop.Task, node string, request *wire.Sour
 	}
 	request.RequestNumber, request.GroupId = call.number, cmp.Or(request.GroupId, uint64(g.id))
 	request.Epoch = cmp.Or(request.Epoch, uint64(g.getEpoch()))
+	startTime := g.manager.getTime()
 	task.AwaitCallback(func(wake func()) {
 		call.wake = wake
 		c.calls = append(c.calls, call)
@@ -200,6 +202,9 @@ func (g *Group) awaitReply(task *eventloop.Task, node string, request *wire.Sour
 		return nil, &sessionEndedError{node: node}
 	case call.reply.Error != "":
 		return nil, fmt.Errorf("read from node %s: %s", node, call.reply.Error)
+	}
+	if now := g.manager.getTime(); call.isTransfer && g.isFetchUrgent() {
+		c.urgentWindow.recordReply(call.reply.DataBytes, int(request.MaxBytes), now-startTime, now)
 	}
 	g.noteRecordVersion(call.reply)
 	return call.reply, nil

@@ -26,6 +26,8 @@ const (
 	// idleCommitBytes that of any other commit.
 	BackfillCommitBytes = 512 << 10
 	idleCommitBytes     = 4 << 20
+	// In a larger commit, backfills get one byte for each logBytesPerBackfillByte of the log.
+	logBytesPerBackfillByte = 4
 	// versionOverheadBytes is the weight of a version in a commit besides its data.
 	versionOverheadBytes = 64
 
