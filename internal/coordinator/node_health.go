@@ -65,6 +65,7 @@ func convertHealthSample(reported *wire.HealthSample, ownRegion string) *health.
 		ReadsPerSecond:     float64(reported.ReadCount) / duration.Seconds(),
 		ReadDepth:          reported.ReadDepth,
 		RunShare:           max(0, 1-float64(reported.StalledNanoseconds)/float64(duration)),
+		LoopDelay:          time.Duration(reported.LoopDelayNanoseconds),
 		RemoteRoundTrips:   map[string]time.Duration{},
 	}
 	for region, nanoseconds := range reported.RoundTripNanoseconds {

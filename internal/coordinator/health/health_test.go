@@ -37,6 +37,8 @@ func addDelay(local, remote time.Duration) func(*Sample) {
 	}
 }
 
+func setLoopDelay(delay time.Duration) func(*Sample) { return func(s *Sample) { s.LoopDelay = delay } }
+
 func setRunShare(share float64) func(*Sample) { return func(s *Sample) { s.RunShare = share } }
 func setRate(rate float64) func(*Sample)      { return func(s *Sample) { s.DiskBytesPerSecond = rate } }
 func removeLoad(s *Sample)                    { s.CommitTime, s.DiskBytesPerSecond = 0, 0 }
@@ -55,6 +57,8 @@ func TestOutlierInRegionOfTwoNodes(t *testing.T) {
 		"both disks slow":      {slowDisk, slowDisk, Healthy},
 		"busier":               {createSample(scaleDiskTime(10), setRate(200e6)), normal, Healthy},
 		"delay":                {createSample(addDelay(delay, delay)), delayedLocally, NetworkSlow},
+		"busy event loop":      {createSample(addDelay(delay, delay), setLoopDelay(delay/2)), delayedLocally, Healthy},
+		"delay, busy loop":     {createSample(addDelay(2*delay, 2*delay), setLoopDelay(delay/5)), delayedLocally, NetworkSlow},
 		"slow LAN":             {delayedLocally, delayedLocally, Healthy},
 		"longer WAN route":     {createSample(addDelay(0, delay)), normal, Healthy},
 		"tenth of the CPU":     {createSample(setRunShare(0.1), scaleDiskTime(10)), normal, CPUStarved},

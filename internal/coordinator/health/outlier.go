@@ -74,6 +74,8 @@ type Sample struct {
 	LocalRoundTrip time.Duration
 	// RemoteRoundTrips holds the same for each other region that answered.
 	RemoteRoundTrips map[string]time.Duration
+	// LoopDelay is the mean wait in the node's event loop, which grows with its own load.
+	LoopDelay time.Duration
 }
 
 // FindOutlierCause returns in which respect sample is an outlier among peers, the samples of the
@@ -88,7 +90,7 @@ func FindOutlierCause(sample *Sample, peers []*Sample, verdict Cause) Cause {
 		return Healthy
 	}
 	switch delay := estimateSchedulingDelay(sample, peers) + getContentionAllowance(sample, peers); {
-	case isNetworkSlow(sample, peers, delay):
+	case isNetworkSlow(sample, peers, delay+2*sample.LoopDelay): // A lease's request and its grant each wait once.
 		return NetworkSlow
 	case isDiskSlow(sample, peers, delay), verdict == DiskSlow && isProbeSlow(sample, peers, commitTimeFactor):
 		return DiskSlow
