@@ -3002,6 +3002,21 @@
     - file: internal/coordinator/moves.go
       old: "n != nil && (n.isStopping() || n.isSlow())"
       new: "false"
+- name: fetch-is-never-urgent
+  rule: A recovery's fetch has its own part of each commit
+  package: ./internal/replication/transfer
+  test: TestRecoveryFetchDoesNotShareTheCommitWithBackfills
+  edits:
+    - file: internal/replication/transfer/urgent_fetch.go
+      old: "return f.recoveryJob.isPending() || f.prefetchJob.isPending() ||"
+      new: "return false &&"
+- name: loop-delay-counts-as-network
+  rule: The wait in a node's own loop is no delay of its network
+  test: TestBacklogOfEventLoopIsNoSlowNetwork
+  edits:
+    - file: internal/coordinator/health/outlier.go
+      old: "delay+2*sample.LoopDelay"
+      new: "delay"
 - name: region-ignores-returning-standby
   rule: A region stays resyncing while it may get a standby's role back
   test: TestRegionWaitsForStandbyThatGetsItsRoleBack
