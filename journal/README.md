@@ -44,6 +44,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Planned work as handovers to the mirror](handover.md)
 - [Reusing a disk that returns](disk-reuse.md)
 - [Placement, rebalancing and the pace of moves](placement.md)
+- [The priorities of copies](copy-priorities.md)
 - [Failure domains, and how far a node's copies spread](failure-domains.md)
 - [Slow nodes](slow-nodes.md)
 - [Shedding load](load-shedding.md)

@@ -25,7 +25,7 @@ func (c *Coordinator) trackSteadyNodes(now time.Duration) {
 	for _, n := range c.nodeList {
 		isLeaving := n.record.IsDraining || n.record.IsStopping() || n.isStopping() || n.isSlow()
 		hasReport := now-n.report.time < replyTimeout
-		isSteady := n.isUp(now) && n.region.isActive() && hasReport && !isLeaving && !n.isEvictingWitnessCopies()
+		isSteady := n.isUp(now) && n.region.isActive() && hasReport && !isLeaving && !c.isEvictingWitnessCopies(n)
 		if n.isSteady && !isSteady {
 			maps.Copy(c.activeGroups, n.groups)
 		}
@@ -94,6 +94,9 @@ func (c *Coordinator) startPass(now time.Duration) *planPass {
 	pass.departures = c.fleet.SelectDepartures(now, observer)
 	pass.hotGroups = c.selectHotGroups(now)
 	for id := range pass.departures {
+		c.activateGroup(c.groups[id])
+	}
+	for id := range c.fleet.GetStandbyMoves() {
 		c.activateGroup(c.groups[id])
 	}
 	for id := range pass.hotGroups {

@@ -69,7 +69,7 @@ func (v *clusterView) GetNode(name string) reconciler.Node {
 		IsStopping:          n.record.IsStopping(),
 		IsFull:              n.status.GetIsFull(),
 		IsCopyPaused:        n.status.GetIsFirstCopyPaused(),
-		IsEvictingWitnesses: n.isEvictingWitnessCopies(),
+		IsEvictingWitnesses: c.isEvictingWitnessCopies(n),
 		CanEvictWitnessCopy: v.now >= n.nextWitnessEvictionTime,
 		IsEvictingMirrors:   v.needsMirrorSpace(n),
 	}
@@ -141,6 +141,10 @@ func (v *clusterView) FindMirrorDestination() string {
 	return v.batch.FindDestination(v.edit.record, v.edit.record.Owner.Node, replicaset.Mirror)
 }
 
+func (v *clusterView) FindMirrorCopyNode() string {
+	return v.batch.FindMirrorCopyNode(v.createRequest(v.edit.record.Owner.Region, replicaset.Mirror))
+}
+
 func (v *clusterView) FindSuccessor() string {
 	return v.batch.FindSuccessor(v.edit.record, v.getOwner().record.IsDraining || v.getOwner().isSlow())
 }
@@ -160,8 +164,8 @@ func (v *clusterView) CanStoreCopy(name string, role wire.Role) bool {
 	switch role {
 	case replicaset.Mirror:
 		n := v.coordinator.nodes[name]
-		return v.batch.PermitsMirror(v.getOwner().record, n.record) &&
-			v.coordinator.canStoreMirrorCopy(n, v.edit.record, v.now)
+		return v.batch.PermitsMirror(v.getOwner().record, n.record) && n.isUp(v.now) && !isLeaving(v.edit.record, n) &&
+			v.batch.CanStartMirrorCopy(name, v.edit.record)
 	case replicaset.Witness:
 		return v.batch.CanStoreFurtherCopy(name, v.edit.record)
 	}

@@ -82,7 +82,6 @@ type Coordinator struct {
 
 	isEvictingRequests bool
 
-	mirrorSpace mirrorSpace
 	// cloneReservations is keyed by request tag.
 	cloneReservations map[uint64]cloneReservation
 	// ledgers is keyed by tenant.

@@ -167,6 +167,8 @@ type fleetModel struct {
 	commitTime  time.Duration
 	// getCallDelay, if it is not nil, returns how much longer than modelRoundTrip a call takes.
 	getCallDelay func() time.Duration
+	// editStatus, if it is not nil, completes each status of a node.
+	editStatus func(*modelNode, *wire.NodeStatus)
 }
 
 // newFleetModel starts nodeCount nodes in each of the regions east, west and north.
@@ -330,6 +332,9 @@ func (m *fleetModel) synchronizeNode(n *modelNode, request *wire.SynchronizeRequ
 		}
 	}
 	status.LiveBytes = uint64(n.liveBytes)
+	if m.editStatus != nil {
+		m.editStatus(n, status)
+	}
 	return status
 }
 

@@ -90,6 +90,9 @@ func (c *Coordinator) describeReportedGroup(
 	g *group, record *wire.GroupRecord, status *wire.GroupStatus, now time.Duration,
 ) *reconciler.Group {
 	load, policy := c.getGroupLoad(g), c.describePolicy(record)
+	if version, isSelected := c.fleet.GetStandbyMoves()[record.Id]; isSelected && version == g.record.Version {
+		policy.PrefersWitnessRegion = true
+	}
 	mirror := c.findStore(record.FindCountedFollower(replicaset.Mirror).GetMember())
 	input := &reconciler.Group{
 		Policy:               policy,

@@ -24,6 +24,7 @@ func (c *Coordinator) reconcileFollowers(g *group, status *wire.GroupStatus, edi
 	}
 	target := reconciler.ComputeTarget(input, view)
 	p.approachTarget(edit, input.Replicas, target)
+	p.reportShortages(edit.record, target.Shortages)
 	raiseFloorForNewStandby(g, edit)
 	c.recordWitnessEviction(g.record, edit.record, p.now)
 	c.saveMirrorAbsence(g, edit, p.now)
@@ -95,7 +96,7 @@ func (p *placementBatch) countAddedLoad(
 		p.countChoice(owner, n, next.Role, record)
 	}
 	if isNewCopy && next.Role == replicaset.Mirror && !next.IsSuccessor {
-		c.reserveMirrorSpace(n, record, p.now)
+		p.CountMirrorCopy(next.Node, record)
 	}
 }
 

@@ -70,7 +70,7 @@ func (c *Coordinator) rankRemoteCopy(r *recovery, replica *sealedReplica) int {
 
 // isEvictingWitnessCopies reports whether n needs the space of its witnesses' copies.
 // capacity.CopyLimit is below every fill at which a write can fail.
-func (n *node) isEvictingWitnessCopies() bool {
-	return n.status.GetIsFull() ||
+func (c *Coordinator) isEvictingWitnessCopies(n *node) bool {
+	return n.status.GetIsFull() || c.fleet.HasClaims(n.record.Name) ||
 		n.getSettledBytes() > capacity.CopyLimit.GetBytes(n.status.GetCapacityBytes())
 }

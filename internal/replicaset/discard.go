@@ -57,6 +57,15 @@ func (s Set) IsReplacedByStandby(replica *Replica) bool {
 	return isReplaced && !replica.isIrreplaceable()
 }
 
+// CanEvictWitnessCopy is IsReplacedByStandby for a counted witness. It also accepts a standby that replaces
+// an unreachable one, if that has no data which its node could evict.
+func (s Set) CanEvictWitnessCopy(witness *Replica) bool {
+	return !witness.isIrreplaceable() && slices.ContainsFunc(s.Replicas, func(r Replica) bool {
+		r.Progress.IsEvictable = r.Progress.HasOptionalData
+		return coversRemoteRanges(r)
+	})
+}
+
 // coversRemoteRanges reports whether r alone makes the group survive the loss of the owner's
 // region.
 func coversRemoteRanges(r Replica) bool {

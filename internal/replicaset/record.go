@@ -109,7 +109,7 @@ func decodeProgress(record *wire.GroupRecord, status *wire.GroupStatus, follower
 		progress.IsComplete, progress.IsCurrent = status.IsStandbyComplete, status.IsStandbyCurrent
 		progress.IsProtecting = status.Protection == wire.Protection_PROTECTION_PROTECTED
 		progress.IsEvictable = follower.ReplacedNode != "" || status.OptionalCopy != nil
-		progress.IsEvicted = status.OptionalCopy.GetIsEvicted()
+		progress.HasOptionalData, progress.IsEvicted = status.OptionalCopy != nil, status.OptionalCopy.GetIsEvicted()
 		progress.AbsentEnd, progress.CompleteEnd = status.AbsentStandbyEnd, status.StandbyCompleteEnd
 	case role == Standby && state == Learner:
 		progress.IsComplete, progress.IsCurrent = status.IsLearnerReady, status.IsLearnerReady

@@ -92,6 +92,9 @@ type Progress struct {
 	IsReleased bool
 	// IsEvictable means that the standby's node may still discard its optional copy.
 	IsEvictable bool
+	// HasOptionalData means that the standby reports a part that it could discard. A witness's copy that
+	// became the standby has none, although it replaces an unreachable one.
+	HasOptionalData bool
 	// IsEvicted means that the node has discarded the copy for lack of space.
 	IsEvicted bool
 	// IsOutOfSpace means that a witness's node has no room to complete its copy.

@@ -94,10 +94,11 @@ func (g *group) isOwnerProven() bool {
 	return isEpochProcess && p.heartbeats.needsNoRepair && g.engine.isStoreHeard(record.Owner)
 }
 
-// isStandbyProven reports whether the standby is heard, and has a whole copy by the owner and the record.
+// isStandbyProven reports whether the standby, or the full witness of a group without a complete one,
+// is heard, and has a whole copy by the owner and the record.
 func (g *group) isStandbyProven() bool {
-	standby := g.metadata.Record.FindCompleteStandby()
-	return standby != nil && g.inbound.isStandbyComplete && g.engine.isStoreHeard(standby.Member)
+	remote := g.metadata.Record.FindRemoteCopy()
+	return remote != nil && g.inbound.isStandbyComplete && g.engine.isStoreHeard(remote.Member)
 }
 
 // isStoreHeard reports whether the store of member is registered, and has sent a recent heartbeat.
@@ -134,8 +135,11 @@ func (g *group) isReferenceCopy() bool {
 // takeStandbyChange returns StreamCommand.is_standby_complete if that differs from the last one sent,
 // and otherwise nil. It does not depend on the time, so an idle owner has none to send.
 func (s *stream) takeStandbyChange() *bool {
-	standby := s.owner.standby
-	isComplete := s.isMirror() && standby.hasCopy() && standby.backfill.GetDamage() == nil
+	remote := s.owner.standby
+	if witness := s.owner.witness; s.isMirror() && witness.isFullWitness() && s.owner.appliedRecord.FindRemoteCopy() == witness.follower {
+		remote = witness
+	}
+	isComplete := s.isMirror() && remote.hasCopy() && remote.backfill.GetDamage() == nil
 	if isComplete == s.isStandbySentAsComplete {
 		return nil
 	}

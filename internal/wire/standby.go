@@ -11,3 +11,15 @@ func (r *GroupRecord) FindCompleteStandby() *Follower {
 	}
 	return standby
 }
+
+// FindRemoteCopy returns FindCompleteStandby, or else the full witness unless that awaits a comparison.
+// Only the owner knows whether the witness's copy is complete.
+func (r *GroupRecord) FindRemoteCopy() *Follower {
+	if standby := r.FindCompleteStandby(); standby != nil {
+		return standby
+	}
+	if witness := r.FindFullWitness(); witness != nil && !slices.Contains(r.UnverifiedNodes, witness.Member.Node) {
+		return witness
+	}
+	return nil
+}

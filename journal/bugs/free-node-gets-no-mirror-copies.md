@@ -6,8 +6,9 @@
 
 **Cause.** The review that moves such a mirror is a part of the balancing, which does nothing while a region is not active or the volume is not `protected`.
 
-**Fix.** While the balancing is off, the review still moves a mirror if the region has no second copy of the group, the mirror's node has no room for one, and another node has. It discards no copy.
+**Fix.** The move is a part of the reconciler's target. If the mirror's node has no room for the copy and another node has, that one becomes a learner.
+The first fix kept it in the review. That ignored volumes with one local copy, counted evictable copies as used space, and left the group without a synchronized mirror for a moment.
 
-**Cost.** The group has no synchronized mirror for the moment of that change. At most four mirrors leave a node at once.
+**Cost.** The owner sends its log to both mirrors during the copy.
 
 **Test.** `TestFreeNodeGetsMirrorCopyDuringRegionOutage`.

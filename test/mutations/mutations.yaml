@@ -2879,7 +2879,7 @@
   test: TestMirrorKeepsItsCopyWhileTheStandbyIsDown
   edits:
     - file: internal/replication/discard.go
-      old: " && g.engine.isStoreHeard(standby.Member)"
+      old: " && g.engine.isStoreHeard(remote.Member)"
       new: ""
 - name: incomplete-standby-proves-copy
   rule: A mirror's copy is a third one only while the standby has no hole
@@ -2914,9 +2914,24 @@
   rule: A mirror without room for its copy moves to a partner with room
   test: TestExistingVolumeGetsMirrorCopyWhereThereIsRoom
   edits:
-    - file: internal/coordinator/placement/review.go
-      old: "isGain = true"
-      new: "isGain = false"
+    - file: internal/coordinator/reconciler/mirror.go
+      old: "return p.chooseMirrorWithRoom(slot)"
+      new: "return nil"
+- name: third-copy-ignores-claim
+  rule: A second remote copy gives its space to another group's second copy
+  test: TestSecondRemoteCopyGivesItsSpaceToAnotherGroupsSecondCopy
+  edits:
+    - file: internal/coordinator/placement/shortages.go
+      old: ".claimedBytes > 0"
+      new: ".claimedBytes < 0"
+- name: witness-evicted-beside-optional-data
+  rule: A witness keeps its copy while the standby could evict a part of its own
+  test: TestWitnessCopyIsEvictedOnlyBesideAStandbyWithoutOptionalData
+  package: ./internal/replicaset
+  edits:
+    - file: internal/replicaset/discard.go
+      old: "r.Progress.IsEvictable = r.Progress.HasOptionalData"
+      new: "r.Progress.IsEvictable = false"
 - name: unreachable-successor-stays
   rule: A successor that the owner does not reach is retired
   test: TestSuccessorThatTheOwnerDoesNotReachIsRetired

@@ -31,6 +31,8 @@ type balanceState struct {
 	searchNumber uint64
 	// unreviewedIDs holds the groups that the present round of reviews has yet to visit.
 	unreviewedIDs []uint64
+	// standbyMoves is the result of GetStandbyMoves.
+	standbyMoves map[uint64]uint64
 }
 
 // departures is the rebalancing state of one node.
@@ -52,6 +54,9 @@ type departureSearch struct {
 	selected map[uint64]string
 	// mirrorCounts holds the number of selected mirrors of each node.
 	mirrorCounts map[*candidate]int64
+	// firstCopyCounts caches countFirstCopies.
+	firstCopyCounts map[*candidate]int64
+	isRegionShort   map[string]bool
 }
 
 // SelectDepartures returns, by group ID, the node that the group should vacate now.
@@ -61,7 +66,11 @@ func (f *Fleet) SelectDepartures(now time.Duration, observer Observer) map[uint6
 	}
 	f.balance.nextTime = now + balanceInterval
 	f.balance.searchNumber++
-	s := departureSearch{Batch: f.NewBatch(observer), selected: map[uint64]string{}, mirrorCounts: map[*candidate]int64{}}
+	f.balance.standbyMoves = map[uint64]uint64{}
+	s := departureSearch{
+		Batch: f.NewBatch(observer), selected: map[uint64]string{}, mirrorCounts: map[*candidate]int64{},
+		firstCopyCounts: map[*candidate]int64{}, isRegionShort: f.collectShortRegions(),
+	}
 	for _, region := range f.regionNames {
 		for _, n := range f.regionNodes[region] {
 			if n.departing.DataBytes >= n.releasingBytes || now-n.releaseTime >= ReleaseTimeout {

@@ -13,6 +13,8 @@ type Observer interface {
 	ObserveNode(name string) NodeState
 	ObserveRegion(name string) RegionState
 	ObserveGroup(id uint64) GroupState
+	// HasRemoteCopy reports whether the group has a complete copy outside its owner's region, whose node is expected to stay.
+	HasRemoteCopy(id uint64) bool
 	ObserveLink(ownerName, peerName string) LinkState
 }
 
@@ -88,6 +90,8 @@ type candidate struct {
 	chosenLoads [RoleCount]Load
 	// incomingBytes caches sumIncomingBytes.
 	incomingBytes *int64
+	// copyBytes caches sumCopyBytes.
+	copyBytes *copyBytes
 	witnessMoves
 	// leavingOwnerCount caches countLeavingOwners.
 	leavingOwnerCount *int64

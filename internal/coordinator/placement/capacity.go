@@ -111,12 +111,6 @@ func (n *candidate) getChosenBytes() int64 {
 	return n.chosenLoads[wire.Role_ROLE_STANDBY].DataBytes + n.reservedBytes
 }
 
-// CanStoreFurtherCopy is CanStoreCopy for a second remote copy, with capacity.FurtherCopyLimit.
-func (b *Batch) CanStoreFurtherCopy(name string, record *wire.GroupRecord) bool {
-	return b.CanStoreCopy(name, record) &&
-		b.getFill(b.candidates[name], record) <= capacity.FurtherCopyLimit.GetFraction()
-}
-
 // isWithinFillLimit reports whether n stays within its region's limit with the replica of request.
 func (b *Batch) isWithinFillLimit(n *candidate, request Request) bool {
 	limit := b.fillLimits[n.record.Region]

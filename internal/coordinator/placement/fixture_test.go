@@ -49,6 +49,8 @@ func newFixture(nodeCount int) *fixture {
 func (f *fixture) ObserveNode(name string) placement.NodeState     { return *f.nodes[name] }
 func (f *fixture) ObserveRegion(name string) placement.RegionState { return f.regions[name] }
 
+func (f *fixture) HasRemoteCopy(uint64) bool { return true }
+
 func (f *fixture) ObserveLink(_, _ string) placement.LinkState { return placement.LinkState{} }
 
 func (f *fixture) ObserveGroup(uint64) placement.GroupState {

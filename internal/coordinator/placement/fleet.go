@@ -31,8 +31,10 @@ type Fleet struct {
 	pairCounts   map[nodePair]int
 	standbyLoads map[regionPair]Load
 	totalLoad    Load
-	balance      balanceState
-	hotNodes     hotNodeState
+	// shortages is keyed by group ID.
+	shortages map[uint64]shortage
+	balance   balanceState
+	hotNodes  hotNodeState
 }
 
 type nodePair struct {
@@ -54,6 +56,8 @@ type node struct {
 	reservedBytes int64
 	// reservedWitnessBytes is the same for witnessMoves.movedBytes.
 	reservedWitnessBytes int64
+	// claimedBytes is the sum over the shortages that claim the node.
+	claimedBytes int64
 	departures
 	shedding
 	// saturation is the last shedding by RelieveOverload.
@@ -73,6 +77,7 @@ func NewFleet(regionNames []string) *Fleet {
 	return &Fleet{
 		regionNames:  regionNames,
 		groups:       map[uint64]*group{},
+		shortages:    map[uint64]shortage{},
 		pairCounts:   map[nodePair]int{},
 		standbyLoads: map[regionPair]Load{},
 	}
@@ -139,6 +144,8 @@ func (f *Fleet) DeleteGroup(id uint64) {
 	f.indexGroup(g, g.load.negateLoad())
 	delete(f.groups, id)
 	delete(f.hotNodes.selected, id)
+	delete(f.balance.standbyMoves, id)
+	f.deleteShortage(id)
 }
 
 // ApplyMeasurement updates the load of the group with id, and of its nodes.

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -37,21 +36,22 @@ func (s *departureSearch) reviewGroups() {
 	}
 }
 
-// reviewGroup corrects a shared failure domain and a mirror without room at any time, and the balance
-// only if nothing is degraded.
+// reviewGroup corrects a shared failure domain at any time, and the balance only if nothing is degraded.
 func (s *departureSearch) reviewGroup(g *group, isFleetDegraded bool) {
 	status := s.observer.ObserveGroup(g.record.Id).Status
 	isWitnessSettled := !status.IsWitnessNeeded || status.IsWitnessCurrent && status.IsStandbyComplete
 	canBalance := !isFleetDegraded && isWitnessSettled && status.IsStandbyCurrent &&
 		status.Protection == wire.Protection_PROTECTION_PROTECTED
+	if canBalance && s.selectStandbyMove(g) {
+		return
+	}
 	mirror := s.findAvailableFollower(g.record, wire.Role_ROLE_MIRROR)
 	if mirror != nil && mirror.departingMirrorCount+s.mirrorCounts[mirror] < MaxDepartureCount {
 		name := mirror.record.Name
 		// An unavailable owner needs its present mirror for a handover.
 		isOwnerAvailable := s.candidates[g.record.Owner.Node].IsAvailable
-		isMovable := canBalance && g.record.PreferredOwner != name && isOwnerAvailable
-		if s.MustLeaveDomain(g.record, name) || isMovable && s.moveToPartner(g, mirror, wire.Role_ROLE_MIRROR) ||
-			!canBalance && isOwnerAvailable && s.moveForCopy(g, mirror) {
+		isMovable := canBalance && g.record.FindLearner(wire.Role_ROLE_MIRROR) == nil && isOwnerAvailable
+		if s.MustLeaveDomain(g.record, name) || isMovable && s.moveToPartner(g, mirror, wire.Role_ROLE_MIRROR) {
 			s.selected[g.record.Id] = name
 			s.mirrorCounts[mirror]++
 			return
@@ -62,25 +62,6 @@ func (s *departureSearch) reviewGroup(g *group, isFleetDegraded bool) {
 	if witness != nil && isMovable && s.moveToPartner(g, witness, wire.Role_ROLE_WITNESS) {
 		s.selected[g.record.Id] = witness.record.Name
 	}
-}
-
-// moveForCopy reports whether the group has no second copy in its region, and only another node than
-// mirror has room for one. It counts that move.
-func (s *departureSearch) moveForCopy(g *group, mirror *candidate) bool {
-	request := Request{Record: g.record, Owner: g.record.Owner.Node, Region: mirror.record.Region, Role: wire.Role_ROLE_MIRROR}
-	hasCopy := slices.ContainsFunc(g.record.Followers, func(follower *wire.Follower) bool {
-		return follower.HoldsCopy && follower.Member.Region == request.Region
-	})
-	if hasCopy || g.load.MeasuredCount == 0 {
-		return false
-	}
-	destination := mirror
-	s.addLoad(mirror, request, g.load.negateLoad())
-	if !s.isWithinFillLimit(mirror, request) {
-		destination = s.candidates[cmp.Or(s.findSpareNode(request), mirror.record.Name)]
-	}
-	s.addLoad(destination, request, g.load)
-	return destination != mirror
 }
 
 // moveToPartner reports whether a partner of the owner should take role from n, and counts that move.
@@ -106,8 +87,6 @@ func (s *departureSearch) moveToPartner(g *group, n *candidate, role wire.Role) 
 		// A copy moves only if n would take over too many of the owner's groups, and never for load.
 		isGain = sharedCount > maxCopyImbalance*float64(s.countShared(destination, request))+minGainCount &&
 			s.canStoreMirrorCopy(destination, g.record)
-	} else if role == wire.Role_ROLE_MIRROR && !s.isWithinFillLimit(n, request) {
-		isGain = true // Only the destination has room for the copy.
 	}
 	if !isGain {
 		destination = n

@@ -106,7 +106,7 @@ func (f *fixture) reportProgress() {
 		isCurrent := node.isUp() && !r.IsLost && (r.Status == replicaset.Counted || r.Status == replicaset.Learner)
 		isComplete := isCurrent && r.Content == replicaset.Full
 		r.Progress = replicaset.Progress{
-			IsReported: true, IsCurrent: isCurrent, IsComplete: isComplete, IsEvictable: r.ReplacedNode != "",
+			IsReported: true, IsCurrent: isCurrent, IsComplete: isComplete, IsEvictable: r.ReplacedNode != "", HasOptionalData: r.ReplacedNode != "",
 			IsProtecting: isComplete && r.Role == replicaset.Standby && r.Status == replicaset.Counted,
 			IsReleased:   r.Content == replicaset.LogOnly && (r.Role == replicaset.Witness || node.IsLeaving),
 		}
@@ -212,6 +212,8 @@ func (f *fixture) FindCopyNode(region string) string {
 }
 
 func (f *fixture) FindMirrorDestination() string { return f.findSpareNode("east", replicaset.Mirror) }
+
+func (f *fixture) FindMirrorCopyNode() string { return f.FindMirrorDestination() }
 
 func (f *fixture) FindSuccessor() string {
 	return findName("east", func(name string) bool { return f.CanMirror(name) && !f.lacksSpace[name] })

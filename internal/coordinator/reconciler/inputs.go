@@ -39,6 +39,8 @@ type Policy struct {
 	MoveRegion string
 	// StandbyRegion is the region that the operator has chosen for the standby, or empty.
 	StandbyRegion string
+	// PrefersWitnessRegion means that the standby's region needs its space, and the witness's has room.
+	PrefersWitnessRegion bool
 	// NeedsSuccessor means that the group must leave the owner's node.
 	NeedsSuccessor bool
 
@@ -208,6 +210,8 @@ type ClusterView interface {
 	FindCopyNode(region string) string
 	// FindMirrorDestination accepts only a node with free space for a mirror.
 	FindMirrorDestination() string
+	// FindMirrorCopyNode accepts only a node for which CanStoreCopy holds as a mirror.
+	FindMirrorCopyNode() string
 	// FindSuccessor returns the node that should replace the owner within its region.
 	FindSuccessor() string
 	// IsEligible reports whether the node may be added in role, whatever its free space.

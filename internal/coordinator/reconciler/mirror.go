@@ -124,7 +124,7 @@ func (p *planner) chooseMirrorReplacement(slot Slot) *replicaset.Assignment {
 		return isUseful && isNeeded && !r.IsAuthoritative() && canReturn(r)
 	})
 	if returned == nil {
-		return nil
+		return p.chooseMirrorWithRoom(slot)
 	}
 	return p.createMirrorCopy(returned.Node)
 }

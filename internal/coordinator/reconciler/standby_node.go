@@ -129,6 +129,7 @@ func (p *planner) chooseCopyNode(region, waitingNode string) string {
 	}
 	name := p.cluster.FindCopyNode(region)
 	if name == "" {
+		p.shortages = append(p.shortages, Shortage{Region: region, Role: replicaset.Standby})
 		p.addBlockedReason(waitingNode, "a new standby waits, because %s", p.describeMissingSpace(region, capacity.CopyLimit))
 	}
 	return name

@@ -111,7 +111,8 @@ func (p *planner) chooseStandbyInWitnessRegion(t remoteTarget) *replicaset.Assig
 		return nil
 	}
 	isReverted := p.canRevertMove(t) || p.canRevertReturn(t)
-	if !isOverdue && p.Policy.MoveRegion != node.Region && !isReverted && !p.canReturnStandby(t) {
+	isRequested := p.Policy.MoveRegion == node.Region || p.Policy.PrefersWitnessRegion && p.findReplica(t.standby.Holder).IsCaughtUp()
+	if !isOverdue && !isRequested && !isReverted && !p.canReturnStandby(t) {
 		return nil
 	}
 	name := node.Node

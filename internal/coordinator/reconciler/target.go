@@ -28,6 +28,12 @@ type BlockedReason struct {
 	Message string
 }
 
+// Shortage is a copy that the policy requires, and that fits on no node of Region.
+type Shortage struct {
+	Region string
+	Role   replicaset.Role
+}
+
 // Target is the followers that a group should have, given the present state of the cluster.
 // A replica that it does not name is to be removed.
 type Target struct {
@@ -37,6 +43,7 @@ type Target struct {
 	// RetainedNodes have replicas without a slot, whose data may save a later copy.
 	RetainedNodes  []string
 	BlockedReasons []BlockedReason
+	Shortages      []Shortage
 	// IsFinal means that the target meets the policy on healthy nodes. No timeout runs and nothing
 	// waits for space or for a node, so only a change of the group or of those nodes can change it.
 	IsFinal bool
@@ -47,6 +54,7 @@ type planner struct {
 	*Group
 	cluster        ClusterView
 	blockedReasons []BlockedReason
+	shortages      []Shortage
 }
 
 // ComputeTarget returns the target of a group to which the actions of SelectReleases are applied.
@@ -60,6 +68,7 @@ func ComputeTarget(group *Group, cluster ClusterView) Target {
 		SuspendedNode:  remote.getSuspendedNode(),
 		RetainedNodes:  append(p.listReusableMirrors(mirror), p.listReusableWitnessCopies(remote)...),
 		BlockedReasons: p.blockedReasons,
+		Shortages:      p.shortages,
 		IsFinal:        p.isRemoteTargetFinal(remote) && p.isMirrorSlotFinal(mirror),
 	}
 }

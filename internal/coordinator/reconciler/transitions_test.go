@@ -293,6 +293,10 @@ func TestMirrorTransitions(t *testing.T) {
 		}, []string{"add-learner east-3 full-mirror", "count east-3, retire east-2", "wait"}},
 		{"eviction", func(f *fixture) {
 			f.getReplica("east-2").Progress.IsEvicted, f.lacksSpace["east-2"] = true, true
+		}, []string{"reassign east-2 mirror", "add-learner east-3 full-mirror", "count east-3, remove east-2", "steady"}},
+		{"eviction in a full region", func(f *fixture) {
+			f.getReplica("east-2").Progress.IsEvicted = true
+			f.fillRegion("east")
 		}, []string{"reassign east-2 mirror", "wait"}},
 		{"one local copy", func(f *fixture) { f.Policy.MirrorContent = replicaset.LogOnly }, []string{
 			"reassign east-2 mirror", "steady",

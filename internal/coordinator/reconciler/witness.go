@@ -73,7 +73,7 @@ func (p *planner) chooseWitnessCopy(t remoteTarget) *replicaset.Assignment {
 			holder = p.createAssignment(name, replicaset.Witness)
 			holder.Content = replicaset.Full
 		}
-	case witness.ReceivesLog() && p.mustEvictWitnessCopy(witness) && p.Replicas.IsReplacedByStandby(witness):
+	case witness.ReceivesLog() && p.mustEvictWitnessCopy(witness) && p.Replicas.CanEvictWitnessCopy(witness):
 		if node.CanEvictWitnessCopy {
 			holder.Content = replicaset.LogOnly
 		}

@@ -1,0 +1,91 @@
+package placement
+
+import (
+	"github.com/epochvol/epochvol/internal/capacity"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A group's second copy precedes every other group's third. A node evicts the third copies of its
+// mirrors by itself. A second remote copy is evicted by the reconciler, for a claim of shortages.go.
+// journal/copy-priorities.md gives the reasons.
+
+// copyBytes is the size of the copies that a node may have to give up, once they are complete.
+type copyBytes struct {
+	// secondMirrorBytes is the part of mirrorBytes whose groups have no remote copy.
+	mirrorBytes, secondMirrorBytes int64
+	// furtherWitnessBytes is the witnesses' copies that the reconciler can evict.
+	furtherWitnessBytes int64
+}
+
+func (b *Batch) sumCopyBytes(n *candidate) *copyBytes {
+	if n.copyBytes != nil {
+		return n.copyBytes
+	}
+	n.copyBytes = &copyBytes{}
+	for _, g := range n.groups {
+		switch entry := g.record.FindFollower(n.record.Name); {
+		case entry.GetHoldsCopy() && !entry.IsSuccessor:
+			b.CountMirrorCopy(n.record.Name, g.record)
+		case entry != nil && entry == g.record.FindFullWitness() && b.isWitnessCopyEvictable(g.record):
+			n.copyBytes.furtherWitnessBytes += g.load.DataBytes
+		}
+	}
+	return n.copyBytes
+}
+
+// isWitnessCopyEvictable requires a full witness. A synchronous group needs a copy in each remote region.
+func (b *Batch) isWitnessCopyEvictable(record *wire.GroupRecord) bool {
+	standby, status := record.FindCompleteStandby(), b.observer.ObserveGroup(record.Id).Status
+	return standby != nil && status.GetProtection() == wire.Protection_PROTECTION_PROTECTED && status.OptionalCopy == nil &&
+		(!record.HasSynchronousVolume() || standby.Member.Region == record.FindFullWitness().Member.Region)
+}
+
+// hasRemoteCopy is true for a group that does not exist yet.
+func (b *Batch) hasRemoteCopy(record *wire.GroupRecord) bool {
+	return b.fleet.groups[record.Id] == nil || b.observer.HasRemoteCopy(record.Id)
+}
+
+// CountMirrorCopy notes that the node called name gets a mirror's copy of the group of record.
+func (b *Batch) CountMirrorCopy(name string, record *wire.GroupRecord) {
+	sum, sizeBytes := b.sumCopyBytes(b.candidates[name]), b.fleet.GetGroupLoad(record.Id).DataBytes
+	sum.mirrorBytes += sizeBytes
+	if !b.hasRemoteCopy(record) {
+		sum.secondMirrorBytes += sizeBytes
+	}
+}
+
+// CanStartMirrorCopy reports whether the node called name, which must have a status, stays within
+// capacity.FurtherCopyLimit with a mirror's copy of the group of record. A group's second copy may
+// count on the eviction of other mirrors' third ones.
+func (b *Batch) CanStartMirrorCopy(name string, record *wire.GroupRecord) bool {
+	n, load := b.candidates[name], b.fleet.GetGroupLoad(record.Id)
+	if b.fleet.groups[record.Id] != nil && load.MeasuredCount == 0 {
+		return false
+	}
+	assigned := b.sumCopyBytes(n)
+	otherBytes := max(int64(n.Status.LiveBytes), n.getAssignedBytes())
+	mirrorBytes := max(int64(n.Status.MirrorCopyBytes), assigned.mirrorBytes+load.DataBytes)
+	if !b.hasRemoteCopy(record) && load.DataBytes > 0 {
+		mirrorBytes = assigned.secondMirrorBytes + load.DataBytes
+	}
+	return uint64(otherBytes+mirrorBytes) <= capacity.FurtherCopyLimit.GetBytes(n.Status.CapacityBytes)
+}
+
+// FindMirrorCopyNode returns an eligible node for which CanStartMirrorCopy holds, or "".
+func (b *Batch) FindMirrorCopyNode(request Request) string {
+	return b.findCheapestNode(request, func(n *candidate) bool { return b.CanStartMirrorCopy(n.record.Name, request.Record) })
+}
+
+// CanStoreFurtherCopy is CanStoreCopy for a second remote copy. That stays within
+// capacity.FurtherCopyLimit beside the second copies that the node has or awaits.
+func (b *Batch) CanStoreFurtherCopy(name string, record *wire.GroupRecord) bool {
+	if !b.CanStoreCopy(name, record) {
+		return false
+	}
+	n := b.candidates[name]
+	fill := b.getFill(n, record)
+	if b.fleet.GetGroupLoad(record.Id).DataBytes > 0 && b.hasRemoteCopy(record) {
+		fill += float64(b.sumCopyBytes(n).secondMirrorBytes+n.claimedBytes) / n.getCapacity()
+	}
+	return fill <= capacity.FurtherCopyLimit.GetFraction()
+}
