@@ -91,7 +91,11 @@ func (g *group) isOwnerProven() bool {
 	record := g.metadata.Record
 	p := g.engine.getPeer(record.Owner.Node)
 	isEpochProcess := p.incarnation == record.OwnerIncarnation || g.hasOwnerStream()
-	return isEpochProcess && p.heartbeats.needsNoRepair && g.engine.isStoreHeard(record.Owner)
+	needsNoRepair := p.heartbeats.needsNoRepair
+	if standby := record.FindCompleteStandby(); p.heartbeats.omitsRepairState && standby != nil {
+		needsNoRepair = g.engine.isStoreHeard(standby.Member) // An earlier release can repair from that copy.
+	}
+	return isEpochProcess && needsNoRepair && g.engine.isStoreHeard(record.Owner)
 }
 
 // isStandbyProven reports whether the standby, or the full witness of a group without a complete one,
@@ -160,5 +164,8 @@ func (s *stream) sendStandbyChange() {
 // together have every confirmed sequence. The standby may have stopped its stream for lack of space.
 func (o *owner) areStandbyHolesReachable(now time.Duration) bool {
 	reachable, _ := o.listRemoteRanges(now)
+	if learner := o.findCopyingLearner(); learner.isResponsive(now) && o.standby.getCompleteEnd() == 0 {
+		reachable = append(reachable, learner.listRanges()...) // Only the learner has a state to unpin.
+	}
 	return wire.GetChainEnd(append(reachable, o.standby.listRanges()...)) >= uint64(o.confirmed)
 }

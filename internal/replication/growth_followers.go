@@ -21,16 +21,26 @@ func (s *stream) getFreeableStart() (start store.Sequence) {
 
 // isOverwriteOnFollower reports whether w frees as much as it stores on the follower.
 func (s *stream) isOverwriteOnFollower(w *write) bool {
-	return w.growth.addsNoBlock() && w.growth.oldestSequence > s.getFreeableStart()
+	return w.growth.addsNoBlock() && w.growth.oldestSequence > s.getFreeableStart() && !s.isRetainedByBase(w)
 }
 
 // takesOverwrite reports whether the follower's limit does not apply to w: w would extend its last
-// range, which has every version that w replaces. During an eviction a drill may still retain those.
+// range, which has every version that w replaces.
 func (s *stream) takesOverwrite(w *write) bool {
-	if !s.isOverwriteOnFollower(w) || s.peer.space.GetOverwriteBytes() == 0 || s.peer.space.GetIsEvicting() {
+	if !s.isOverwriteOnFollower(w) || s.peer.space.GetOverwriteBytes() == 0 || s.peer.isFreeingVersions() {
 		return false
 	}
 	return s.isFlowing() && s.canExtendRangeWithVersions(w)
+}
+
+// isFreeingVersions reports whether overwrites wait for the peer to release older versions or a drill.
+func (p *peer) isFreeingVersions() bool {
+	return p.space.GetIsEvicting() && !p.space.IsEvictingOnlyCopies
+}
+
+// isEvictingOnlyCopies accepts a nil stream.
+func (s *stream) isEvictingOnlyCopies() bool {
+	return s != nil && s.peer.space.GetIsEvictingOnlyCopies()
 }
 
 // takesWitnessOverwrite reports whether FollowerSpace.witness_overwrite_bytes applies to w.
@@ -50,7 +60,7 @@ func (s *stream) canExtendRangeWithVersions(w *write) bool {
 // If no other follower confirms those, it must store them beyond its limit (space_reserve.go).
 // It accepts a nil stream.
 func (s *stream) willTakeOverwrite(w *write, now time.Duration) bool {
-	if !s.hasLease(now) || s.isFlowing() || !s.canExtendRangeWithVersions(w) {
+	if !s.hasLease(now) || s.isFlowing() || !s.canExtendRangeWithVersions(w) || s.isRetainedByBase(w) {
 		return false
 	}
 	o, requiredBytes := s.owner, w.getRequiredBytes()

@@ -28,8 +28,8 @@ type heartbeatState struct {
 	attemptTime time.Duration
 	// leasedTime is that of the last request under a valid lease, or of the first attempt.
 	leasedTime time.Duration
-	// These two are those of the last request.
-	needsNoRepair, requiresListedGrantor bool
+	// These three are those of the last request.
+	needsNoRepair, omitsRepairState, requiresListedGrantor bool
 }
 
 func (h *heartbeatState) noteAttempt(hasLease bool, now time.Duration) {

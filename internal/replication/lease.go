@@ -119,7 +119,7 @@ func (p *peer) requestLease(now time.Duration) {
 		SendNanoseconds: int64(now), AppliedSealNumber: p.appliedSealNumber,
 		ConfirmationBound: e.createConfirmationBound(p.receipt, now),
 		LacksLease:        now >= p.leaseExpiry, Padding: p.takePadding(now),
-		NeedsNoRepair: !e.transfers.AwaitsRepairFrom(p.name), RequiresListedGrantor: true,
+		NeedsNoRepair: new(!e.transfers.AwaitsRepairFrom(p.name)), RequiresListedGrantor: true,
 	}}}, nil)
 }
 
@@ -133,7 +133,8 @@ func (p *peer) grantLease(l *link, request *wire.LeaseRequest) {
 	p.noteContact(now)
 	p.reportedContactTime = now
 	p.heartbeats.noteAttempt(!request.LacksLease, now)
-	p.heartbeats.needsNoRepair, p.heartbeats.requiresListedGrantor = request.NeedsNoRepair, request.RequiresListedGrantor
+	p.heartbeats.needsNoRepair, p.heartbeats.requiresListedGrantor = request.GetNeedsNoRepair(), request.RequiresListedGrantor
+	p.heartbeats.omitsRepairState = request.NeedsNoRepair == nil
 	p.keepConfirmationBound(l.incarnation, request.ConfirmationBound)
 	if e.isDiskStalled(now) {
 		return

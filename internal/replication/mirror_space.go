@@ -40,7 +40,7 @@ func (e *Engine) isFreeingSpace() bool {
 	case e.getEvictableMirrorBytes() > 0, e.areMirrorCopiesUnmeasured():
 		return true
 	}
-	return e.getTime() < max(s.freeingDeadline, e.classSpace.witnessEviction.deadline)
+	return e.getTime() < s.freeingDeadline || e.classSpace.witnessEviction.isPending(e.getTime())
 }
 
 // areMirrorCopiesUnmeasured reports whether the node does not know yet what its mirrors can free.

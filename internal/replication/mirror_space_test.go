@@ -53,6 +53,21 @@ func TestMirrorCopyIsNeitherEvictedNorFreeableWithoutEachPartOfTheProof(t *testi
 	}
 }
 
+// An owner of 77829a80 reports neither its repairs nor the state of its standby.
+func TestMirrorCopyOfAnEarlierReleaseIsEvictedOnlyBesideAHeardStandby(t *testing.T) {
+	for _, isStandbyHeard := range []bool{true, false} {
+		m := startTestMirror(t)
+		m.receiveWrites(5, 5)
+		m.fillStore(capacity.FollowerLimit)
+		m.proveReplacement()
+		m.engine.getPeer("owner").heartbeats = heartbeatState{omitsRepairState: true}
+		m.inbound.isStandbyComplete, m.engine.getPeer("standby").hasContact = false, isStandbyHeard
+		if m.engine.maintainMirrors(m.loop.now); (m.end == 0) != isStandbyHeard {
+			t.Errorf("end=%d with isStandbyHeard=%t", m.end, isStandbyHeard)
+		}
+	}
+}
+
 func TestSuccessorKeepsItsCopyAboveTheMirrorCopyLimit(t *testing.T) {
 	m := startTestMirror(t)
 	m.receiveWrites(5, 5)

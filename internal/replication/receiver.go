@@ -331,7 +331,7 @@ func (r *receiver) prepareReply() {
 			confirmation.IsMirrorSynchronized = g.isMirrorSynchronized()
 			confirmation.IsMirrorComplete, confirmation.Backfill = g.isMirrorComplete(), g.getMirrorProgress()
 		case g.holdsRemoteCopy() && len(g.metadata.Holes) == 0:
-			confirmation.RangeBounds, confirmation.Backfill = append(confirmation.RangeBounds, 0, uint64(g.end)), g.transfer.GetBackfillProgress()
+			confirmation.RangeBounds, confirmation.Backfill = append(confirmation.RangeBounds, 0, uint64(g.end)), g.getRemoteProgress()
 		default:
 			for _, held := range g.getRanges() {
 				confirmation.RangeBounds = append(confirmation.RangeBounds, uint64(held.Start), uint64(held.End))

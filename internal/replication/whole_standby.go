@@ -14,7 +14,8 @@ import (
 // mustAwaitStandby reports whether w may not count on the witness. An overwrite may once the
 // standby's lack of space has lasted, since it would otherwise fail.
 func (o *owner) mustAwaitStandby(w *write, now time.Duration) bool {
-	if w.growth.effect == effectReduction || w.growth.effect == effectOverwrite && o.overwriteShortage.isReleased(now) {
+	isOverwrite := w.growth.effect == effectOverwrite && !o.standby.isRetainedByBase(w)
+	if w.growth.effect == effectReduction || isOverwrite && o.overwriteShortage.isReleased(now) {
 		return false
 	}
 	return o.mustKeepStandbyWhole(now)

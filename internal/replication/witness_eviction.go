@@ -1,9 +1,12 @@
 package replication
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/capacity"
+	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -36,6 +39,10 @@ func (g *group) getRemoteProgress() *wire.BackfillProgress {
 	if progress.GetIsOutOfSpace() && g.isPermanentWitness() && !g.needsRangeStates() {
 		progress.IsOutOfSpace = !g.transfer.MayCatchUpInPlace()
 	}
+	if pin := g.engine.classSpace.basePins[g.id]; pin > 0 {
+		progress = cmp.Or(progress, &wire.BackfillProgress{})
+		progress.BasePin = uint64(pin)
+	}
 	return progress
 }
 
@@ -49,7 +56,7 @@ func (s *stream) keepsPermanentCopy() bool {
 // limit, the copy would take the space of its node's standbys, and then stop following the log.
 func (o *owner) findWitnessCopySpace(w *write, now time.Duration) store.SpaceState {
 	s := o.witness
-	if w.growth.effect == effectOverwrite || !s.keepsPermanentCopy() || !s.hasLease(now) {
+	if w.growth.effect == effectOverwrite && !s.isRetainedByBase(w) || !s.keepsPermanentCopy() || !s.hasLease(now) {
 		return store.SpaceAvailable
 	}
 	state, _ := s.findGrowthSpace(w, now)
@@ -57,16 +64,53 @@ func (o *owner) findWitnessCopySpace(w *write, now time.Duration) store.SpaceSta
 }
 
 type witnessEviction struct {
-	// copyCount is the number of evictable second remote copies at the last tick.
-	copyCount int
-	deadline  time.Duration
+	// copies are the evictable second remote copies at the last tick.
+	copies []*group
+	// deadline ends the wait for the controller to evict one of them.
+	deadline time.Duration
+	// freeingCount is the number of evicted copies whose space is not free yet.
+	freeingCount int
+}
+
+func (w *witnessEviction) isPending(now time.Duration) bool {
+	return w.freeingCount > 0 || len(w.copies) > 0 && now < w.deadline
+}
+
+func (e *Engine) listEvictableWitnesses() []*group {
+	index := e.getRoleIndex()
+	if index.evictableWitnessCount == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(index.witnesses), func(g *group) bool {
+		return !g.membership.GetIsFullWitness() || !g.hasCompleteStandby() || g.isWitnessCopyPermanent()
+	})
 }
 
 func (e *Engine) updateWitnessEviction() {
-	w, copyCount := &e.classSpace.witnessEviction, e.getRoleIndex().evictableWitnessCount
+	w, copies := &e.classSpace.witnessEviction, e.listEvictableWitnesses()
 	isWithinLimit := e.store.GetUsage().LiveBytes <= capacity.CopyLimit.GetBytes(e.store.GetUsableBytes())
-	if copyCount < w.copyCount || copyCount > 0 && isWithinLimit {
+	if len(copies) < len(w.copies) || isWithinLimit {
 		w.deadline = e.getTime() + witnessEvictionTimeout
 	}
-	w.copyCount = copyCount
+	if slices.Equal(copies, w.copies) {
+		return
+	}
+	for _, g := range w.copies {
+		if !isWithinLimit && !g.holdsRemoteCopy() {
+			w.freeingCount++
+			e.scheduler.SpawnTask(g.awaitWitnessRelease)
+		}
+	}
+	w.copies = copies
+}
+
+// awaitWitnessRelease follows the eviction of the replica's copy, which the owner then releases.
+func (g *group) awaitWitnessRelease(task *eventloop.Task) {
+	e := g.engine
+	hasData := func() bool { return e.groups[g.id] == g && g.end > 0 }
+	for deadline := e.getTime() + witnessEvictionTimeout; hasData() && e.getTime() < deadline; {
+		task.SleepFor(tickInterval)
+	}
+	_ = e.checkStoreError(g.freeEvictedVersions(task)) // After an error, maintenance frees the rest.
+	e.classSpace.witnessEviction.freeingCount--
 }

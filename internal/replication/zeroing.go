@@ -151,6 +151,9 @@ func (o *owner) lookUpZeroedBlocks() {
 // lookUpZeroingEffect is lookUpEffect for a zeroing. After an error w counts as growth.
 func (o *owner) lookUpZeroingEffect(w *write) {
 	g, record, pins, end := o.group, w.record, o.group.listPins(), o.group.end
+	if pin := o.standby.getBasePin(); pin > 0 {
+		pins = append(pins, pin)
+	}
 	var growthBytes int64
 	g.queueBlockingRead(0, func() (err error) {
 		growthBytes, err = g.engine.store.EstimateGrowthBytes(g.id, record, pins, end)

@@ -60,6 +60,20 @@ func (s *Store) IsBaseSource(group GroupID) bool {
 	return s.findLastSourceSequence(group) > 0
 }
 
+// ListBasePins returns, for each group that has a base or is a state of one, the highest sequence whose
+// versions an overwrite does not free. Its cost is proportional to the number of replicas.
+func (s *Store) ListBasePins() map[GroupID]Sequence {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	pins := map[GroupID]Sequence{}
+	for group, r := range s.replicas {
+		for _, source := range r.baseSources {
+			pins[group], pins[source.group] = max(pins[group], BaseSequence), max(pins[source.group], source.sequence)
+		}
+	}
+	return pins
+}
+
 // getLastBasePin returns the highest sequence whose versions an overwrite in group does not free,
 // because they are in its base or another replica's base needs them. It is 0 if there is none.
 func (s *Store) getLastBasePin(group GroupID) (last Sequence) {

@@ -44,6 +44,10 @@ func (s *Store) EstimateGrowthBytes(group GroupID, record Record, pins []Sequenc
 		}
 		return true
 	})
+	// The run beside a replaced block is not bounded by the data, so it leaves the overshoot to overwrites.
+	if layout.countDataBlocks() > 0 && growthBytes <= 0 && s.GetUsage().LiveBytes < s.GetUsableBytes() {
+		versionCount -= unchargedVersionCount
+	}
 	return growthBytes + max(versionCount, 0)*indexVersionBytes, err
 }
 

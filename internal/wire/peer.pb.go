@@ -685,9 +685,9 @@ type LeaseRequest struct {
 	LacksLease bool `protobuf:"varint,14,opt,name=lacks_lease,json=lacksLease,proto3" json:"lacks_lease,omitempty"`
 	// Tests whether the path carries full-size packets.
 	Padding []byte `protobuf:"bytes,15,opt,name=padding,proto3" json:"padding,omitempty"`
-	// No replica of the sender awaits a block from the receiver. Without this, the receiver evicts no
-	// copy of the sender's groups.
-	NeedsNoRepair bool `protobuf:"varint,470,opt,name=needs_no_repair,json=needsNoRepair,proto3" json:"needs_no_repair,omitempty"`
+	// No replica of the sender awaits a block from the receiver. If it is false, the receiver evicts no
+	// copy of the sender's groups. Absent in an earlier release.
+	NeedsNoRepair *bool `protobuf:"varint,470,opt,name=needs_no_repair,json=needsNoRepair,proto3,oneof" json:"needs_no_repair,omitempty"`
 	// The sender observes LeaseGrant.min_listed_incarnation.
 	RequiresListedGrantor bool `protobuf:"varint,620,opt,name=requires_listed_grantor,json=requiresListedGrantor,proto3" json:"requires_listed_grantor,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -760,8 +760,8 @@ func (x *LeaseRequest) GetPadding() []byte {
 }
 
 func (x *LeaseRequest) GetNeedsNoRepair() bool {
-	if x != nil {
-		return x.NeedsNoRepair
+	if x != nil && x.NeedsNoRepair != nil {
+		return *x.NeedsNoRepair
 	}
 	return false
 }
@@ -1157,8 +1157,10 @@ type FollowerSpace struct {
 	// What the store can hold of the overwrites of groups without a reachable standby, as their witness.
 	// 0 if only the limit of a witness applies.
 	WitnessOverwriteBytes uint64 `protobuf:"varint,500,opt,name=witness_overwrite_bytes,json=witnessOverwriteBytes,proto3" json:"witness_overwrite_bytes,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The store awaits no release of overwritten versions, so is_evicting delays no overwrite.
+	IsEvictingOnlyCopies bool `protobuf:"varint,501,opt,name=is_evicting_only_copies,json=isEvictingOnlyCopies,proto3" json:"is_evicting_only_copies,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *FollowerSpace) Reset() {
@@ -1266,6 +1268,13 @@ func (x *FollowerSpace) GetWitnessOverwriteBytes() uint64 {
 		return x.WitnessOverwriteBytes
 	}
 	return 0
+}
+
+func (x *FollowerSpace) GetIsEvictingOnlyCopies() bool {
+	if x != nil {
+		return x.IsEvictingOnlyCopies
+	}
+	return false
 }
 
 // The part of a store's recent growth that either a tenant or a group has caused.
@@ -2946,16 +2955,17 @@ const file_peer_proto_rawDesc = "" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10destination_node\x18\x05 \x01(\tR\x0fdestinationNode\x12\x12\n" +
-	"\x04lane\x18\x06 \x01(\rR\x04lane\"\xd7\x02\n" +
+	"\x04lane\x18\x06 \x01(\rR\x04lane\"\xf0\x02\n" +
 	"\fLeaseRequest\x12)\n" +
 	"\x10send_nanoseconds\x18\x01 \x01(\x03R\x0fsendNanoseconds\x12.\n" +
 	"\x13applied_seal_number\x18\x02 \x01(\x04R\x11appliedSealNumber\x12O\n" +
 	"\x12confirmation_bound\x18\x03 \x01(\v2 .epochvol.wire.ConfirmationBoundR\x11confirmationBound\x12\x1f\n" +
 	"\vlacks_lease\x18\x0e \x01(\bR\n" +
 	"lacksLease\x12\x18\n" +
-	"\apadding\x18\x0f \x01(\fR\apadding\x12'\n" +
-	"\x0fneeds_no_repair\x18\xd6\x03 \x01(\bR\rneedsNoRepair\x127\n" +
-	"\x17requires_listed_grantor\x18\xec\x04 \x01(\bR\x15requiresListedGrantor\"\xf8\x01\n" +
+	"\apadding\x18\x0f \x01(\fR\apadding\x12,\n" +
+	"\x0fneeds_no_repair\x18\xd6\x03 \x01(\bH\x00R\rneedsNoRepair\x88\x01\x01\x127\n" +
+	"\x17requires_listed_grantor\x18\xec\x04 \x01(\bR\x15requiresListedGrantorB\x12\n" +
+	"\x10_needs_no_repair\"\xf8\x01\n" +
 	"\x11ConfirmationBound\x12+\n" +
 	"\x11grant_nanoseconds\x18\x01 \x01(\x03R\x10grantNanoseconds\x124\n" +
 	"\x16owner_unix_nanoseconds\x18\x02 \x01(\x03R\x14ownerUnixNanoseconds\x12\x1b\n" +
@@ -2984,7 +2994,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0ffollower_number\x18\x03 \x01(\x04R\x0efollowerNumber\":\n" +
 	"\bForkList\x12.\n" +
-	"\x05forks\x18\x01 \x03(\v2\x18.epochvol.wire.GroupForkR\x05forks\"\xe2\x03\n" +
+	"\x05forks\x18\x01 \x03(\v2\x18.epochvol.wire.GroupForkR\x05forks\"\x9a\x04\n" +
 	"\rFollowerSpace\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x01 \x01(\x04R\tfreeBytes\x12'\n" +
@@ -3000,7 +3010,8 @@ const file_peer_proto_rawDesc = "" +
 	"\rgrowth_shares\x18\t \x03(\v2\x1a.epochvol.wire.GrowthShareR\fgrowthShares\x12'\n" +
 	"\x0foverwrite_bytes\x18\n" +
 	" \x01(\x04R\x0eoverwriteBytes\x127\n" +
-	"\x17witness_overwrite_bytes\x18\xf4\x03 \x01(\x04R\x15witnessOverwriteBytes\"V\n" +
+	"\x17witness_overwrite_bytes\x18\xf4\x03 \x01(\x04R\x15witnessOverwriteBytes\x126\n" +
+	"\x17is_evicting_only_copies\x18\xf5\x03 \x01(\bR\x14isEvictingOnlyCopies\"V\n" +
 	"\vGrowthShare\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x14\n" +
@@ -3296,6 +3307,7 @@ func file_peer_proto_init() {
 		(*PeerMessage_TailReply)(nil),
 		(*PeerMessage_HeldReplies)(nil),
 	}
+	file_peer_proto_msgTypes[4].OneofWrappers = []any{}
 	file_peer_proto_msgTypes[12].OneofWrappers = []any{}
 	file_peer_proto_msgTypes[13].OneofWrappers = []any{}
 	file_peer_proto_msgTypes[19].OneofWrappers = []any{}

@@ -15,7 +15,7 @@ That alone was commit 427dfa1c, which was reverted because overwrites got `ENOSP
 | Real processes at a fill of 70% without mirrors, below the documented size. 8 of 96 overwrites failed, on volumes whose copy had not fitted | A witness's log stopped at 91%, to leave space for the growth of standbys and owners. But it is the region's only version of those blocks | Beside rebuilt copies, overwrites may take the log to 97%. Growth gives way instead. None of the 96 fails |
 | The documented size with two slow disks, in the simulation. 3 of 36 seeds refused an overwrite | A slow standby's leases came late, so its witness on the other node got a second log. Those logs took 10 to 12% of that node, and with them the margin of its own overwrites | A full witness gets no log while the standby of its region holds a lease, for up to 30 s |
 
-With both, none of those 36 seeds fails.
+With both, none of those 36 seeds fails. Two others of them had [left a copy waiting for space](paused-copy-keeps-its-role.md).
 
 | Other option | Result |
 |---|---|

@@ -1230,6 +1230,57 @@
     - file: internal/replication/witness_release.go
       old: "isTimely = delay < maxLogShortage && s.hasLease(now)"
       new: "_ = isTimely"
+- name: follower-base-pin-ignored
+  rule: An overwrite of a block that a follower's base retains is new data there
+  test: TestUnfilledCloneLeavesRoomForOtherVolumesOfStandbyNode
+  edits:
+    - file: internal/replication/witness_eviction.go
+      old: "progress.BasePin = uint64(pin)"
+      new: ""
+- name: earlier-release-keeps-mirror-copy
+  rule: A mirror's copy of an earlier release's owner gives way beside a complete standby
+  package: ./internal/replication
+  test: TestMirrorCopyOfAnEarlierReleaseIsEvictedOnlyBesideAHeardStandby
+  edits:
+    - file: internal/replication/discard.go
+      old: "p.heartbeats.omitsRepairState && standby != nil"
+      new: "false"
+- name: overwrite-awaits-evicted-copies
+  rule: An overwrite waits for no eviction of a follower's copies
+  test: TestOverwritesDoNotWaitWhileAllRegionsFill
+  edits:
+    - file: internal/replication/space_classes.go
+      old: "space.IsEvictingOnlyCopies = space.IsEvicting &&"
+      new: "space.IsEvictingOnlyCopies = false &&"
+- name: growth-awaits-finished-eviction
+  rule: New data waits only while a witness's copy is left to evict or to free
+  test: TestOverwritesDoNotWaitWhileAllRegionsFill
+  edits:
+    - file: internal/replication/witness_eviction.go
+      old: "len(w.copies) > 0 && now < w.deadline"
+      new: "now < w.deadline"
+- name: run-beside-replaced-block-charged
+  rule: A zeroing that replaces a block may add a run for the hole beside it
+  test: TestZeroingOfASectorAndAHoleSucceedsWhenEveryNodeIsFull
+  edits:
+    - file: internal/store/zeroing_cost.go
+      old: "layout.countDataBlocks() > 0 && growthBytes <= 0"
+      new: "false"
+- name: paused-copy-keeps-role
+  rule: A retired copy catches up beside a first copy that waits for space
+  test: TestTrimFreesTheFormerStandbyOfAnUnfinishedMove
+  edits:
+    - file: internal/coordinator/reconciler/standby_node.go
+      old: "retired != nil && !hasLearner"
+      new: "retired != nil && false"
+- name: paused-copy-beside-complete-witness
+  rule: A complete witness takes the role of a paused standby in its region
+  package: ./internal/coordinator/reconciler
+  test: TestStandbyNodeTransitions
+  edits:
+    - file: internal/coordinator/reconciler/standby_region.go
+      old: "if p.canWitnessReplacePausedCopy(t) {"
+      new: "if false {"
 - name: eviction-shown-as-exposed
   rule: An unheard standby does not expose a group whose remote prefix is whole
   test: TestEvictedCopyLeavesTheVolumeDegraded
@@ -2864,7 +2915,7 @@
   test: TestMirrorCopyIsNeitherEvictedNorFreeableWithoutEachPartOfTheProof
   edits:
     - file: internal/replication/discard.go
-      old: " && p.heartbeats.needsNoRepair"
+      old: " && needsNoRepair"
       new: ""
 - name: remote-mirror-copy-evicted
   rule: A node evicts no former mirror's copy outside the owner's region

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/wire"
 	"github.com/epochvol/epochvol/test/knownissue"
@@ -68,11 +69,9 @@ func TestUnfilledCloneLeavesRoomForOtherVolumesOfStandbyNode(t *testing.T) {
 		}
 		c.task.SleepFor(10 * time.Second)
 		err := c.writeAtOwner(idle, idle.record.Volumes[0], nbd.Request{Command: nbd.CommandWrite, Offset: 4096, Length: 4096})
-		if err != nil {
-			err = fmt.Errorf("the idle tenant's write failed on a node that is %d%% full: %w", c.standby.getFillPercent(), err)
+		if fillPercent := c.standby.getFillPercent(); err != nil || fillPercent >= capacity.OwnerLimit {
+			c.reportFailure("the idle tenant's write has err=%v on a node that is %d%% full", err, fillPercent)
 		}
-		knownissue.ExpectFailure(t, "An unfilled clone can take all space of its standby's node", err,
-			`is (9[7-9]|10\d)% full: `+nbd.ErrNoSpace.Error())
 	})
 }
 

@@ -129,8 +129,15 @@ func (o *operation) mayStoreInHole() bool {
 	return false
 }
 
-// mayRetainOverwrittenBlocks reports whether g has a snapshot or a pin, or is the base of a clone.
+// mayRetainOverwrittenBlocks reports whether g has a snapshot or a pin, or is the base of a clone
+// on the owner's node or the standby's.
 func (i *instance) mayRetainOverwrittenBlocks(g *groupModel) bool {
+	if standby := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY); standby != nil {
+		if other := i.simulation.findNode(standby.Member.Node).instance; other != nil && other.store != nil &&
+			other.store.IsBaseSource(g.id) {
+			return true
+		}
+	}
 	return len(g.record.Snapshots) > 0 || len(i.getReplica(g).ReplicaState.Pins) > 0 || i.store.IsBaseSource(g.id)
 }
 

@@ -187,6 +187,26 @@ func TestFullStandbyHasBoundedRanges(t *testing.T) {
 	})
 }
 
+// Each request covers the last sector of a written block, and the hole after it.
+func TestZeroingOfASectorAndAHoleSucceedsWhenEveryNodeIsFull(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		const strideBytes = 4 * store.BlockSizeBytes
+		c.faults.allowsFullDisk = true
+		volumes := c.useLargeGroup(10)[:2]
+		for _, volume := range volumes {
+			for offset := uint64(0); offset < maxVolumeBytes; offset += strideBytes {
+				request := nbd.Request{Command: nbd.CommandWrite, Offset: offset, Length: store.BlockSizeBytes}
+				c.requireSuccess(c.writeAtOwner(c.group, volume, request))
+			}
+		}
+		for _, n := range c.nodes {
+			c.fillNodeExactly(n, 97)
+		}
+		c.task.SleepFor(lossWindow)
+		c.requireNoRefusal(c.zeroRangesOfVolumes(volumes, 7*sectorBytes, sectorBytes+2*store.BlockSizeBytes, strideBytes))
+	})
+}
+
 // Each request covers one whole block, and one sector of zeros on either side.
 func TestZeroingThatLeavesItsEdgesUnchangedNeedsNoSpace(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {

@@ -42,7 +42,7 @@ func (p *planner) chooseStandbyNode(t remoteTarget) Slot {
 // replacement before it has caught up.
 func (p *planner) canHoldUntilReplaced(holder, replacement *replicaset.Assignment) bool {
 	node, learner := p.getNode(holder), p.findReplica(replacement)
-	isStalled := node.IsFull && !p.findReplica(holder).GetProgress().IsCurrent
+	isStalled := node.IsFull && !p.findReplica(holder).GetProgress().IsCurrent && !p.getNode(replacement).IsCopyPaused
 	hasStarted := learner != nil && learner.Status == replicaset.Learner
 	return !node.isTimedOut() && !p.blocksClone(node) && (!isStalled || !hasStarted)
 }
@@ -78,6 +78,9 @@ func (p *planner) continueLearner(t remoteTarget) *replicaset.Assignment {
 		return nil
 	}
 	node, standby := p.getNode(&learner.Assignment), p.findReplica(t.standby.Holder)
+	if learner.Content == replicaset.Full && p.canOvertakeFirstCopy(t, node) {
+		return p.createAssignment(learner.Node, replicaset.Standby)
+	}
 	if node.isTimedOut() || node.IsLeaving || node.IsCopyPaused {
 		return nil
 	}
@@ -165,6 +168,9 @@ func (p *planner) findReturningCopy(t remoteTarget) *replicaset.Assignment {
 		if retired := p.findResumableCopy(standby.Region); retired != nil {
 			return retired
 		}
+	}
+	if retired := p.findCopyBesidePausedOne(t); retired != nil && !hasLearner {
+		return retired
 	}
 	reference := p.findUsableReference()
 	if reference == nil || reference.Status != replicaset.Retired || t.standby.findAssignment(reference.Node) != nil {

@@ -18,6 +18,11 @@ func (p *planner) chooseStandbyRegion(t remoteTarget) remoteTarget {
 			standby.ReplacedNode = ""
 		}
 	}
+	if p.canWitnessReplacePausedCopy(t) {
+		standby := p.createAssignment(t.witness.Holder.Node, replicaset.Standby)
+		standby.ReplacedNode = t.standby.Holder.ReplacedNode
+		return p.exchangeRoles(t, standby)
+	}
 	if destination := p.chooseStandbyInWitnessRegion(t); destination != nil {
 		return p.exchangeRoles(t, destination)
 	}

@@ -85,6 +85,13 @@ func TestStandbyNodeTransitions(t *testing.T) {
 			f.getReplica("west-1").Progress.IsComplete, f.Backfill.MissingBytes = false, 1
 			f.nodes["west-1"].IsCopyPaused = true
 		}, []string{"blocked west-1"}},
+		{"paused first copy beside a complete witness", func(f *fixture) {
+			f.failRegion("north")
+			f.Replicas = f.Replicas.ApplyActions(replicaset.Action{Kind: replicaset.Retire, Assignment: f.getReplica("north-1").Assignment})
+			f.addReplica("west-2", replicaset.Witness, replicaset.Counted, replicaset.LogOnly).Progress.IsComplete = true
+			f.getReplica("west-1").Progress.IsComplete, f.Backfill.MissingBytes, f.IsStandbyUnproven = false, 1, true
+			f.nodes["west-1"].IsCopyPaused = true
+		}, []string{"reassign west-2 standby, reassign west-1 witness"}},
 		{"lost store", func(f *fixture) { f.replaceDisk("west-1") }, []string{
 			"stop-counting west-1", "retire west-1, add-counted west-1 standby, floor", "steady",
 		}},
