@@ -28,7 +28,7 @@ By the difference between a commit's duration and its interval, a pass took abou
 - A lease keeps its place, since its round trip is how [load shedding](load-shedding.md) and [late followers](late-followers.md) notice a busy loop. It lasts 3 s.
 - A seal that overtook the queue would discard the log in it, and the fetch would take a round trip for that.
 - A fetch that always had the first turn in a throttled store would make the node silent for its owners.
-- One assignment is still applied in one callback.
+- One assignment is still applied in one callback. With up to 4,010 records, that took at most 0.1 s on a busy machine.
 
 ## The fetch's window
 A fetch had in flight what its source had delivered in 0.5 s. That rate may be a paced backfill's, it rises with a time constant of 2 s, and it never rises if a round trip takes 0.5 s. The window of an urgent fetch now follows the latency of its replies: it grows by up to four times in a round trip, until a reply takes 1 s.
@@ -45,6 +45,8 @@ On real processes, a standby missed 10 s of 32 MB/s on 30 volumes, and returned 
 
 A backfill's part of a commit also grows, to a quarter of the log in it. It was sized for commits of 2 MiB, and an overloaded node's are several times as large.
 
+A takeover whose mirror was still fetching paused for 0.5 s between two attempts, although the node already delays that reply. Without the pause, an attempt in the simulation takes 1.1 to 1.4 s instead of 1.7.
+
 ## Cost
 While a node fetches for a recovery, its other volumes' commits hold up to 4 MiB more, or twice their size. Its backfills from the same source pause. On an overloaded node, a catch-up can take a fifth of each commit.
 
@@ -55,3 +57,10 @@ That the fetches ran one after another, since about three ended each second. The
 After the region's loss, one node got `network_slow` for a local round trip of 60 ms, although it ran 98% of the time. It was making about 18 commits a second of 25 ms each, so its loop was the likely delay. The verdict moves all of a node's volumes to peers that are as busy.
 
 A node now reports the mean wait in its loop's queue, and twice that does not count toward `network_slow`. It still counts as the delay for which the node sheds a part of its load. The cost is that a real delay of the network must exceed that allowance too. `TestBacklogOfEventLoopIsNoSlowNetwork` shows the verdict without the change.
+
+## The resigned leader and the stall of 35 s
+Neither of [these observations](fleet-burst.md) was reproduced, and the logs of those runs do not settle them.
+
+A leader resigns after five probes that each take over 2 s, and a probe passes through the coordinator's loop several times. The generators' scrapes of `/metrics` [saturated that loop](fleet-time.md#faults-in-the-burst-1) in those runs, which is the likely cause. No leader resigned in the quarter fleet above.
+
+The stall was on a synchronous volume, in a run with a region's and a node's loss. Fetches of up to 32 s, as above, would explain it, and so would a volume that waited for its node.

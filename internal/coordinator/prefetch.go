@@ -59,12 +59,13 @@ func (c *Coordinator) prefetchCopies(task *eventloop.Task, n *node, takeovers []
 		}
 	}
 	c.sendSeals(task, exposed)
+	isFetching := map[*recovery]bool{}
 	if pending := listPending(previews); len(pending) > 0 {
 		response, err := c.callFetch(task, n, pending)
 		for index, r := range pending {
 			r.err = getResultError(response, err, index)
 			if index < len(response.GetResults()) {
-				r.err = c.notePrefetchResult(n, r, response.Results[index])
+				r.err, isFetching[r] = c.notePrefetchResult(n, r, response.Results[index]), response.Results[index].IsPending
 			}
 		}
 	}
@@ -73,7 +74,9 @@ func (c *Coordinator) prefetchCopies(task *eventloop.Task, n *node, takeovers []
 		g.isBusy, g.promotionRetryTime = false, 0
 		// The owner may have resumed during the fetch.
 		isDue := !g.isDeleted && g.record == r.record && c.findPromotionTarget(g, c.findRecoveryCause(g, now), now) != nil
-		g.promotionRetryTime = now + retryInterval
+		if !isFetching[previews[index]] { // The node's delay of such a reply paces the attempts.
+			g.promotionRetryTime = now + retryInterval
+		}
 		switch err := previews[index].err; {
 		case !isDue:
 		case err == nil:

@@ -7,6 +7,7 @@ import (
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/replication"
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
 // runBurstScenario runs script while a burst has just outrun the disk of the volume's mirror.
@@ -92,5 +93,26 @@ func TestStandbyTakesOverIfTheMirrorsFetchExceedsTheNodeTimeout(t *testing.T) {
 		c.stopNode(c.owner)
 		clockError := c.timeouts.NodeTimeout / 9 // Each clock's rate is within 10% of true.
 		c.requireOwnerRegionAfter(c.timeouts.NodeTimeout+clockError+maxPromotionTime, north)
+	})
+}
+
+// The node delays its reply to a pending prefetch, so the controller needs no pause of its own.
+func TestTakeoverAwaitsItsPrefetchWithoutPauses(t *testing.T) {
+	const duration, minCallCount = 15 * time.Second, 10
+	runBurstScenario(t, func(c *scenario, mirror *node) {
+		c.stopNode(c.owner)
+		c.task.SleepFor(5 * time.Second)
+		callCount := 0
+		c.network.isCallLost = func(_ *node, request *wire.NodeRequest) bool {
+			if request.GetFetch() != nil {
+				callCount++
+			}
+			return false
+		}
+		if c.task.SleepFor(duration); callCount < minCallCount {
+			c.reportFailure("the controller asked for the prefetch %d times in %s, expected at least %d", callCount, duration, minCallCount)
+		}
+		c.blockSessions(nil)
+		c.requireWritableOn(mirror, worstPromotionTime)
 	})
 }
