@@ -90,6 +90,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [The monitor role and the metrics reference](monitor-role.md)
 - [A dialer checks its server's name](server-names.md)
 - [A status page that outlives its controller](status-page.md)
+- [Counting copies without the owner](copy-reports.md)
 - [Statistics of one volume](volume-stats.md)
 - [A host with a node for each disk](host-setup.md)
 - [Advice in messages, and a manual that is tested](advice.md)

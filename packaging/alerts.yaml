@@ -91,11 +91,11 @@ groups:
         annotations:
           summary: "Volumes are {{ $labels.protection }}: they may not recover from the loss of their owner's region."
       - alert: EpochvolTooFewFullCopies
-        expr: max(epochvol_volumes_by_full_copies{full_copy_count=~"0|1"} and on (instance) epochvol_controller_active == 1) > 0
+        expr: max(epochvol_volumes_by_full_copies{full_copy_count=~"0|1|unknown"} and on (instance) epochvol_controller_active == 1) > 0
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "Volumes have fewer than two reachable full copies; see `full_copy_count` in `epochvol volume list --json`."
+          summary: "Volumes have fewer than two reachable full copies, or an unknown number; see `full_copy_count` in `epochvol volume list --json`."
       - alert: EpochvolVolumesDegraded
         expr: max(epochvol_volumes{protection="degraded"} and on (instance) epochvol_controller_active == 1) > 0
         for: 15m

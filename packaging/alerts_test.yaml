@@ -82,6 +82,18 @@ tests:
         exp_samples: [{labels: '{alertname="EpochvolFailoverReportStaysOpen"}', value: 1}]
       - {expr: 'ALERTS', eval_time: 1460m, exp_samples: []}
 
+  - name: an unknown number of full copies raises an alert if it lasts
+    interval: 1m
+    input_series:
+      - {series: 'epochvol_controller_active{instance="east"}', values: 1x20}
+      - {series: 'epochvol_volumes_by_full_copies{instance="east",full_copy_count="unknown"}', values: 3x1 0x7 3x10}
+      - {series: 'epochvol_estimated_recovery_seconds{instance="east"}', values: NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN}
+    promql_expr_test:
+      - {expr: 'ALERTS', eval_time: 9m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples: [{labels: '{alertname="EpochvolTooFewFullCopies"}', value: 1}]
+
   - name: one reachable full copy raises an alert, and two do not
     interval: 1m
     input_series:

@@ -19,7 +19,7 @@ func TestStatusShowsClusterState(t *testing.T) {
 		Regions:     []*epochvolv1.Region{{Name: "east", State: "resyncing", AwayVolumeCount: 300}},
 		Nodes:       []*epochvolv1.Node{{Name: "east-1", State: "down"}},
 		Links:       []*epochvolv1.Link{{FromRegion: "west", ToRegion: "north", IsUp: true, RoundTripSeconds: new(0.08)}},
-		VolumeCount: 300, ProtectionCounts: map[string]uint32{"protected": 298, "unknown": 2}, MaxLagSeconds: 0.25,
+		VolumeCount: 300, ProtectionCounts: map[string]uint32{"protected": 298, "unknown": 2}, MaxLagSeconds: new(0.25),
 		Backfill:    &epochvolv1.Backfill{TransferredBytes: 1 << 30, EstimatedTotalBytes: 4 << 30, EstimatedRemainingSeconds: new(90.0)},
 		AwayVolumes: []string{"a", "b"}, Warnings: []string{"west has no mirror"},
 	})

@@ -31,6 +31,13 @@ func formatQuantity[Integer int | uint32 | uint64](count Integer, noun string) s
 }
 
 // formatOptionalSeconds returns a duration with millisecond precision, or "unknown" for nil.
+func formatOptionalInteger[Integer uint32 | uint64](value *Integer) string {
+	if value == nil {
+		return unknownCell
+	}
+	return formatInteger(*value)
+}
+
 func formatOptionalSeconds(seconds *float64) string {
 	if seconds == nil {
 		return unknownCell

@@ -32,7 +32,7 @@ func (a *application) printNodes(nodes []*epochvolv1.Node) error {
 	return a.printTable([]string{"NODE", "REGION", "STATE", "LIVE", "CAPACITY", "OWNER", "STANDBY", "WITNESS", "MIRROR", "NBD ADDRESS", "FAILURE DOMAIN", "VERSION"},
 		formatRows(nodes, func(node *epochvolv1.Node) []string {
 			return []string{
-				node.GetName(), node.GetRegion(), formatNodeState(node), humanize.IBytes(node.GetLiveBytes()), humanize.IBytes(node.GetCapacityBytes()),
+				node.GetName(), node.GetRegion(), formatNodeState(node), formatOptionalBytes(node.LiveBytes), humanize.IBytes(node.GetCapacityBytes()),
 				formatInteger(node.GetOwnerCount()), formatInteger(node.GetStandbyCount()), formatInteger(node.GetWitnessCount()),
 				formatInteger(node.GetMirrorCount()), node.GetNbdAddress(), node.GetFailureDomain(),
 				formatVersion(node.GetVersion()),

@@ -111,10 +111,8 @@ func summarizeClusterStatus(status *epochvolv1.GetStatusResponse) [][2]string {
 	for _, state := range protectionStates {
 		protection = append(protection, fmt.Sprintf("%d %s", status.GetProtectionCounts()[state], state))
 	}
-	maxLag := formatOptionalSeconds(&status.MaxLagSeconds)
-	if unknownCount := status.GetProtectionCounts()["unknown"]; unknownCount > 0 && unknownCount == status.GetVolumeCount() {
-		maxLag = unknownCell
-	} else if unknownCount > 0 {
+	maxLag := formatOptionalSeconds(status.MaxLagSeconds)
+	if unknownCount := status.GetProtectionCounts()["unknown"]; unknownCount > 0 && status.MaxLagSeconds != nil {
 		maxLag += " (unknown for " + formatQuantity(unknownCount, "volume") + ")"
 	}
 	openFailovers := formatInteger(status.GetOpenFailoverCount())
@@ -128,7 +126,8 @@ func summarizeClusterStatus(status *epochvolv1.GetStatusResponse) [][2]string {
 	return [][2]string{
 		{"Active controller", status.GetActiveController()},
 		{"Volumes", fmt.Sprintf("%d (%s)", status.GetVolumeCount(), strings.Join(protection, ", "))},
-		{"Full copies", formatFullCopyCounts(status.GetFullCopyCounts())},
+		{"Not serving", formatOptionalInteger(status.UnservedVolumeCount)},
+		{"Full copies", formatFullCopyCounts(status.GetFullCopyCounts(), status.GetUnknownCopiesVolumeCount())},
 		{"Maximum lag", maxLag},
 		{"Lag breaches", formatInteger(status.GetLagBreachCount())},
 		{"Throttled volumes", formatInteger(status.GetThrottledVolumeCount())},
@@ -140,12 +139,15 @@ func summarizeClusterStatus(status *epochvolv1.GetStatusResponse) [][2]string {
 }
 
 // formatFullCopyCounts returns, for example, "1 volume with 2, 40 volumes with 3".
-func formatFullCopyCounts(volumeCounts map[uint32]uint32) string {
+func formatFullCopyCounts(volumeCounts map[uint32]uint32, unknownCount uint32) string {
 	var parts []string
 	for _, copyCount := range slices.Sorted(maps.Keys(volumeCounts)) {
 		if volumeCount := volumeCounts[copyCount]; volumeCount > 0 {
 			parts = append(parts, fmt.Sprintf("%s with %d", formatQuantity(volumeCount, "volume"), copyCount))
 		}
+	}
+	if unknownCount > 0 {
+		parts = append(parts, "unknown for "+formatQuantity(unknownCount, "volume"))
 	}
 	return strings.Join(parts, ", ")
 }

@@ -55,7 +55,7 @@ func newVolumeListCommand(app *application) *cobra.Command {
 					volume.GetStandbyRegion(), formatInteger(volume.GetEpoch()), volume.GetProtection(),
 					formatOptionalSeconds(volume.LagSeconds), formatVolumeState(volume),
 					formatIOPSLimit(volume.GetMaxIops()), formatSizeLimit(volume.GetMaxBandwidthBytes(), "/s"),
-					formatInteger(volume.GetFullCopyCount()), volume.GetUri(),
+					formatFullCopyCount(volume), volume.GetUri(),
 				}
 			}))
 	})
@@ -130,9 +130,9 @@ func newVolumeShowCommand(app *application) *cobra.Command {
 			{"Mirror", formatMirror(volume)},
 			{"Local copies", formatInteger(volume.GetLocalCopies())},
 			{"Remote copies", formatInteger(max(volume.GetRemoteCopies(), 1))},
-			{"Full copies", formatInteger(volume.GetFullCopyCount())},
+			{"Full copies", formatFullCopyCount(volume)},
 			{"Protection", volume.GetProtection()},
-			{"Corrupt blocks", formatInteger(volume.GetCorruptBlockCount())},
+			{"Corrupt blocks", formatOptionalInteger(volume.CorruptBlockCount)},
 			{"Lag", formatOptionalSeconds(volume.LagSeconds)},
 			{"Estimated recovery", formatOptionalSeconds(volume.EstimatedRecoverySeconds)},
 			{"Backfill", formatBackfill(volume.GetBackfill())},

@@ -32,10 +32,20 @@ func addCopyCountFlag(command *cobra.Command, copyCount *uint32, name, usage str
 	})
 }
 
+// formatFullCopyCount returns one word, such as "3", or ">=1" if the count is unknown.
+func formatFullCopyCount(volume *epochvolv1.Volume) string {
+	if volume.FullCopyCount == nil && volume.GetMinFullCopyCount() > 0 {
+		return ">=" + formatInteger(volume.GetMinFullCopyCount())
+	}
+	return formatOptionalInteger(volume.FullCopyCount)
+}
+
 func formatMirror(volume *epochvolv1.Volume) string {
 	switch node := volume.GetMirrorNode(); {
 	case node == "":
 		return "none; losing the owner's disk can lose the writes in the loss window"
+	case isOwnerStateUnknown(volume):
+		return node + " (state unknown)"
 	case !volume.GetIsMirrorSynchronized():
 		return node + " (not yet synchronized)"
 	case volume.GetIsMirrorComplete():
@@ -49,6 +59,8 @@ func formatWitness(volume *epochvolv1.Volume) string {
 	switch node := volume.GetWitnessNode(); {
 	case node == "" || volume.GetRemoteCopies() < 2:
 		return node
+	case isOwnerStateUnknown(volume):
+		return node + " (state unknown)"
 	case volume.GetIsWitnessComplete():
 		return node + " (full copy)"
 	case volume.GetWitnessBackfill() != nil:
@@ -56,4 +68,9 @@ func formatWitness(volume *epochvolv1.Volume) string {
 	default:
 		return node + " (no current full copy)"
 	}
+}
+
+// isOwnerStateUnknown reports whether the flags that the owner reports are false for lack of a report.
+func isOwnerStateUnknown(volume *epochvolv1.Volume) bool {
+	return volume.LagSeconds == nil && volume.GetProtection() == "unknown"
 }

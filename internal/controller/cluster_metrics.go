@@ -1,8 +1,9 @@
 package controller
 
 import (
+	"cmp"
 	"context"
-	"strconv"
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -35,8 +36,8 @@ func (c clusterCollector) Collect(output chan<- prometheus.Metric) {
 		addGauge("epochvol_volumes", "Volumes by protection state.", float64(count), prometheus.Labels{"protection": protection})
 	}
 	for copyCount, count := range values.FullCopyCounts {
-		addGauge("epochvol_volumes_by_full_copies", "Volumes by the number of their complete copies that are reachable.",
-			float64(count), prometheus.Labels{"full_copy_count": strconv.Itoa(int(copyCount))})
+		addGauge("epochvol_volumes_by_full_copies", "Volumes by the number of their complete copies that are reachable, or unknown.",
+			float64(count), prometheus.Labels{"full_copy_count": copyCount})
 	}
 	for state, count := range values.NodeCounts {
 		addGauge("epochvol_nodes", "Nodes by state.", float64(count), prometheus.Labels{"state": state})
@@ -57,11 +58,14 @@ func (c clusterCollector) Collect(output chan<- prometheus.Metric) {
 		float64(values.IncompleteMirrorCount), nil)
 	addGauge("epochvol_displaced_volumes", "Volumes outside their region after a node failure.",
 		float64(values.DisplacedVolumeCount), nil)
+	addGauge("epochvol_unserved_volumes", "Volumes that are not known to serve, except those being cloned or deleted.",
+		float64(values.UnservedVolumeCount), nil)
 	addGauge("epochvol_blocked_groups", "Groups whose recovery or move cannot proceed.", float64(values.BlockedGroupCount), nil)
 	addGauge("epochvol_throttled_volumes", "Volumes whose writes are being delayed.", float64(values.ThrottledVolumeCount), nil)
 	addGauge("epochvol_estimated_recovery_seconds",
-		"The longest estimated time from the loss of a volume's region to its promotion.", values.MaxRecoveryTime.Seconds(), nil)
-	addGauge("epochvol_max_lag_seconds", "The worst lag of the volumes whose lag is known.", values.MaxLag.Seconds(), nil)
+		"The longest estimated time from the loss of a volume's region to its promotion. NaN if no volume has an estimate.",
+		cmp.Or(values.MaxRecoveryTime.Seconds(), math.NaN()), nil)
+	addGauge("epochvol_max_lag_seconds", "The worst lag of the volumes whose lag is known. NaN if none is.", values.MaxLagSeconds, nil)
 	output <- prometheus.MustNewConstMetric(prometheus.NewDesc("epochvol_recoveries_total", "Epochs committed since this controller became active.", nil, nil),
 		prometheus.CounterValue, float64(values.RecoveryCount))
 	moves := prometheus.NewDesc("epochvol_moves_total",

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
@@ -12,31 +13,89 @@ import (
 // maxSteadyCopyCount is the owner, the mirror, the standby and the witness. A move adds to it.
 const maxSteadyCopyCount = 4
 
-// countFullCopies returns Volume.full_copy_count. It uses the owner's last report at any age, since
-// a follower's copy outlasts the owner.
-func (c *Coordinator) countFullCopies(g *group, now time.Duration) uint32 {
-	record, status := g.record, g.status
-	var copyCount uint32
-	for _, r := range c.decodeReplicas(record, status).Replicas {
-		isUsable := !r.IsLost && c.nodes[r.Node].isReachable(now)
-		if isUsable && hasReportedCopy(&r, status) && !c.needsComparison(record, record.FindFollower(r.Node)) {
-			copyCount++
+// countFullCopies returns Volume.min_full_copy_count, and whether that is Volume.full_copy_count.
+func (c *Coordinator) countFullCopies(g *group, now time.Duration) (minCount uint32, isKnown bool) {
+	record, status := g.record, c.getStatus(g, now)
+	if status.GetIsSealed() {
+		status = nil
+	}
+	isUndecided := func(n *node) bool { return n != nil && c.getNodeState(n, now) == "unknown" }
+	owner := c.findStore(record.Owner)
+	isKnown = !isUndecided(owner)
+	if owner.isReachable(now) {
+		minCount++
+	}
+	for index, r := range c.decodeReplicas(record, status).Replicas {
+		n := c.nodes[r.Node]
+		if r.IsLost || c.needsComparison(record, record.Followers[index]) {
+			continue
+		}
+		if !n.isReachable(now) {
+			isKnown = isKnown && !isUndecided(n)
+			continue
+		}
+		isComplete, isReported := g.hasFullCopy(&r, status, n)
+		isKnown = isKnown && isReported
+		if isComplete {
+			minCount++
 		}
 	}
-	if c.findStore(record.Owner).isReachable(now) {
-		copyCount++
-	}
-	return copyCount
+	return minCount, isKnown
 }
 
-// hasReportedCopy reports whether r holds every block according to status, which may be nil.
-// A remote replica keeps its number through an exchange of roles, which status may precede.
-func hasReportedCopy(r *replicaset.Replica, status *wire.GroupStatus) bool {
+// hasFullCopy judges r by the report of its node n, which outlasts an owner, an epoch and a
+// controller. status is nil, or that of a running owner, which is often more recent.
+func (g *group) hasFullCopy(r *replicaset.Replica, status *wire.GroupStatus, n *node) (isComplete, isKnown bool) {
+	copies := n.getCopyReport()
 	switch {
-	case status == nil || !r.ReceivesLog():
-		return false
+	case status != nil && !r.ReceivesLog():
+		return false, true // The next write outdates it.
+	case status != nil && hasReportedCopy(r, status, g.record):
+		return true, true
+	case status != nil && r.Content != replicaset.Full:
+		return false, true
+	case copies == nil:
+		return false, status != nil && status.Version == g.record.Version
+	}
+	if _, isCurrent := slices.BinarySearch(copies.CurrentGroupIds, g.record.Id); isCurrent {
+		return true, true
+	}
+	end, isDetached := findDetachedEnd(copies, g.record.Id)
+	minEnd := g.floor
+	if g.record.PendingClone != nil {
+		minEnd = max(minEnd, 1) // Its owner has data before any sequence is confirmed.
+	}
+	if isDetached && end >= minEnd {
+		return true, true
+	}
+	// The replica may have received the writes that have raised the floor since its report.
+	mayHaveCaughtUp := isDetached && status == nil && n.groupRequestTime < max(g.floorRaiseTime, g.epochTime)
+	return false, !mayHaveCaughtUp
+}
+
+// findDetachedEnd returns the last sequence of a complete replica that receives no log. copies may be nil.
+func findDetachedEnd(copies *wire.CopyReport, groupID uint64) (end uint64, exists bool) {
+	index, exists := slices.BinarySearch(copies.GetDetachedGroupIds(), groupID)
+	if !exists || index >= len(copies.DetachedEnds) {
+		return 0, false
+	}
+	return copies.DetachedEnds[index], true
+}
+
+// getCopyReport returns nil unless the node's present process has listed its copies.
+func (n *node) getCopyReport() *wire.CopyReport {
+	if n.report.processID != n.record.ProcessId {
+		return nil
+	}
+	return n.report.copies
+}
+
+// hasReportedCopy reports whether r holds every block according to status.
+// A remote replica keeps its number through an exchange of roles, which status may precede.
+func hasReportedCopy(r *replicaset.Replica, status *wire.GroupStatus, record *wire.GroupRecord) bool {
+	switch {
 	case r.Role == replicaset.Mirror: // The status has no number of a mirror.
-		return r.Content == replicaset.Full && r.Progress.IsComplete
+		return status.Version == record.Version && r.Content == replicaset.Full && r.Progress.IsComplete
 	case r.Number == status.StandbyNumber:
 		return status.IsStandbyComplete
 	case r.Number == status.LearnerNumber:
@@ -53,7 +112,11 @@ func (c *Coordinator) describeFullCopies(response *epochvolv1.GetStatusResponse,
 	}
 	firstName := ""
 	for _, g := range c.groups {
-		copyCount := c.countFullCopies(g, now)
+		copyCount, isKnown := c.countFullCopies(g, now)
+		if !isKnown {
+			response.UnknownCopiesVolumeCount += uint32(len(g.record.Volumes))
+			continue
+		}
 		counts[copyCount] += uint32(len(g.record.Volumes))
 		if name := g.record.Volumes[0].Name; copyCount < 2 && (firstName == "" || name < firstName) {
 			firstName = name

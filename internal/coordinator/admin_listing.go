@@ -99,7 +99,7 @@ func (c *Coordinator) describeVolume(g *group, volume *wire.VolumeRecord, now ti
 		WitnessNode:  record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember().GetNode(),
 		MirrorNode:   record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember().GetNode(),
 		TargetRegion: record.TargetRegion, BlockedReason: g.blockedReason, Protection: protectionNames[c.getProtection(g, status)],
-		IsServing: status.GetIsServing() && status.Version >= g.volumesVersion, IsThrottled: status.GetIsThrottled(),
+		IsServing: g.isServing(status), IsThrottled: status.GetIsThrottled(),
 		LastSequence: max(status.GetAcknowledged(), g.floor), ConfirmedSequence: g.floor,
 		BackfilledBytes: status.GetBackfill().GetTotalTransferredBytes(),
 	}
@@ -110,21 +110,23 @@ func (c *Coordinator) describeVolume(g *group, volume *wire.VolumeRecord, now ti
 	described.IsMirrorSynchronized = described.MirrorNode != "" && status.GetIsMirrorSynchronized()
 	described.LocalCopies, described.IsMirrorComplete = record.CountLocalCopies(), c.isMirrorComplete(g, status, now)
 	described.RemoteCopies, described.IsWitnessComplete = record.CountRemoteCopies(), c.hasCompleteWitness(record, status)
-	described.FullCopyCount = c.countFullCopies(g, now)
+	copyCount, isCopyCountKnown := c.countFullCopies(g, now)
+	described.MinFullCopyCount = copyCount
+	if isCopyCountKnown {
+		described.FullCopyCount = &copyCount
+	}
 	described.WitnessBackfill = c.describeBackfill(record, status, wire.Role_ROLE_WITNESS)
 	described.MaxIops, described.HasOwnMaxIops = volume.MaxIops, volume.HasOwnMaxIops
 	described.MaxBandwidthBytes, described.HasOwnMaxBandwidth = volume.MaxBandwidthBytes, volume.HasOwnMaxBandwidth
 	described.SnapshotAndResizeCount = record.LastSnapshotId + volume.ResizeCount
 	described.IsUpdatePending = record.PendingUpdateVersion != 0
 	described.MirrorBackfill = c.describeBackfill(record, status, wire.Role_ROLE_MIRROR)
-	described.UsedBytes, described.CorruptBlockCount = g.getUsedBytes(volume), status.GetDamage().GetBlockCount()
+	described.UsedBytes = g.getUsedBytes(volume)
 	described.Attachments = convertAttachments(volume.Attachments)
 	described.AttachmentVersion, described.RestoreSource = new(volume.AttachmentVersion), volume.RestoreSource
 	described.Origin, described.RecoveryState = volume.Origin, c.getRecoveryState(g, now)
 	described.CreationParameters = volume.CreationParameters
-	if record.PendingClone != nil {
-		described.IsServing, described.IsCloning = false, true
-	}
+	described.IsCloning = record.PendingClone != nil
 	if volume.IsDeleting() {
 		described.IsServing, described.BlockedReason = false, describeFence(g, "deletion")
 	}
@@ -136,6 +138,7 @@ func (c *Coordinator) describeVolume(g *group, volume *wire.VolumeRecord, now ti
 	}
 	if status != nil && !status.IsSealed {
 		described.LagSeconds = new(time.Duration(status.LagNanoseconds).Seconds())
+		described.CorruptBlockCount = new(status.Damage.GetBlockCount())
 	}
 	for _, report := range record.Reports {
 		if report.IsLossPossible {
@@ -148,6 +151,11 @@ func (c *Coordinator) describeVolume(g *group, volume *wire.VolumeRecord, now ti
 		described.Forks = append(described.Forks, present)
 	}
 	return described
+}
+
+// isServing reports whether status, which may be nil, shows that clients can use g's present volumes.
+func (g *group) isServing(status *wire.GroupStatus) bool {
+	return status.GetIsServing() && status.Version >= g.volumesVersion && g.record.PendingClone == nil
 }
 
 func formatVolumeID(record *wire.GroupRecord, volume *wire.VolumeRecord) string {

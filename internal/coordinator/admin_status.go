@@ -23,39 +23,6 @@ var protectionNames = map[wire.Protection]string{
 	wire.Protection_PROTECTION_DEGRADED: "degraded", wire.Protection_PROTECTION_EXPOSED: "exposed",
 }
 
-// getProtection returns the state that the owner reports, unless a follower that it relies on has lost its store since,
-// a failover could not seal one, or the standby has not been compared since its region failed.
-func (c *Coordinator) getProtection(g *group, status *wire.GroupStatus) wire.Protection {
-	standby := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
-	hasStandbyStore := func(follower *wire.Follower) bool {
-		isRelevant := follower == standby || standby == nil && follower.Role == wire.Role_ROLE_STANDBY
-		return isRelevant && follower.Member.Region != g.record.Owner.Region && c.findStore(follower.Member) != nil
-	}
-	if status != nil && !status.IsSealed && !slices.ContainsFunc(g.record.Followers, hasStandbyStore) {
-		if c.hasCompleteWitness(g.record, status) {
-			return wire.Protection_PROTECTION_DEGRADED
-		}
-		return wire.Protection_PROTECTION_EXPOSED
-	}
-	if standby != nil && status.GetStandbyNumber() != standby.Number {
-		return wire.Protection_PROTECTION_UNKNOWN
-	}
-	isBlockingFailover := func(follower *wire.Follower) bool {
-		n := c.findStore(follower.Member)
-		return isRemote(follower) && (n == nil || n.wasPolled && !n.isReachable(c.getTime()))
-	}
-	if status.GetProtection() == wire.Protection_PROTECTION_PROTECTED && slices.ContainsFunc(g.record.Followers, isBlockingFailover) {
-		return wire.Protection_PROTECTION_DEGRADED
-	}
-	if status.GetProtection() == wire.Protection_PROTECTION_PROTECTED && standby != nil && c.needsComparison(g.record, standby) {
-		return wire.Protection_PROTECTION_DEGRADED
-	}
-	if status.GetProtection() == wire.Protection_PROTECTION_PROTECTED && !c.hasAllRemoteCopies(g.record, status) {
-		return wire.Protection_PROTECTION_DEGRADED
-	}
-	return status.GetProtection()
-}
-
 // GetStatus implements AdminService.
 func (c *Coordinator) GetStatus(task *eventloop.Task, _ *epochvolv1.GetStatusRequest) (*epochvolv1.GetStatusResponse, error) {
 	if err := c.checkReady(); err != nil {
@@ -106,11 +73,22 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 	var firstBlocked *group
 	blockedReasons := map[string]string{} // By node.
 	unmirroredCount, ownerlessGroupCount := uint32(0), 0
+	unservedCount, maxLag, isLagKnown := uint32(0), time.Duration(0), len(c.groups) == 0
 	for _, g := range c.listGroups() {
 		record, status, volumeCount := g.record, c.getStatus(g, now), uint32(len(g.record.Volumes))
 		response.VolumeCount += volumeCount
 		response.ProtectionCounts[protectionNames[c.getProtection(g, status)]] += volumeCount
-		response.MaxLagSeconds = max(response.MaxLagSeconds, time.Duration(status.GetLagNanoseconds()).Seconds())
+		if status != nil && !status.IsSealed {
+			maxLag, isLagKnown = max(maxLag, time.Duration(status.LagNanoseconds)), true
+		}
+		if record.PendingClone != nil {
+			response.CloningVolumeCount += volumeCount
+		}
+		groupUnservedCount := g.countUnservedVolumes(status)
+		unservedCount += groupUnservedCount
+		if record.Owner.Region == record.HomeRegion {
+			regions[record.HomeRegion].UnservedHomeVolumeCount += groupUnservedCount
+		}
 		for _, role := range [...]wire.Role{wire.Role_ROLE_STANDBY, wire.Role_ROLE_MIRROR, wire.Role_ROLE_WITNESS} {
 			response.Backfill = addBackfill(response.Backfill, c.describeBackfill(record, status, role))
 		}
@@ -146,6 +124,10 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 			}
 		}
 	}
+	response.UnservedVolumeCount = &unservedCount
+	if isLagKnown {
+		response.MaxLagSeconds = new(maxLag.Seconds())
+	}
 	slices.Sort(response.AwayVolumes)
 	response.AwayVolumes = response.AwayVolumes[:min(len(response.AwayVolumes), maxAwayVolumeCount)]
 	if firstBlocked != nil {
@@ -172,6 +154,19 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 	c.describeGuarantee(response, now)
 	response.LagBreaches = listLagBreaches(c.nodeList)
 	return response, blockedGroupCount
+}
+
+// countUnservedVolumes returns g's part of GetStatusResponse.unserved_volume_count. status may be nil.
+func (g *group) countUnservedVolumes(status *wire.GroupStatus) (volumeCount uint32) {
+	if g.record.PendingClone != nil || g.isServing(status) {
+		return 0
+	}
+	for _, volume := range g.record.Volumes {
+		if !volume.IsDeleting() {
+			volumeCount++
+		}
+	}
+	return volumeCount
 }
 
 // describeRetainedFollowers adds to blockedReasons each draining node whose retired replica g still needs.
@@ -233,13 +228,18 @@ func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, bloc
 	for _, n := range c.nodeList {
 		state := c.getNodeState(n, now)
 		listCount, archiveReason := c.describeArchiveMoves(n)
+		var reportedBytes *uint64
+		if n.status != nil {
+			reportedBytes = new(n.status.LiveBytes + n.status.MirrorCopyBytes)
+		}
 		response.Nodes = append(response.Nodes, &epochvolv1.Node{
 			Name: n.record.Name, Region: n.record.Region, State: state, Incarnation: n.record.Incarnation,
 			BlockedReason: cmp.Or(blockedReasons[n.record.Name], archiveReason), LostWriteListCount: listCount,
 			HealthCause:   string(n.getHealth(now)),
 			CapacityBytes: n.getCapacityBytes(),
-			LiveBytes:     n.status.GetLiveBytes() + n.status.GetMirrorCopyBytes(),
+			LiveBytes:     reportedBytes,
 			NbdAddress:    n.record.NbdAddress, ControlAddress: n.record.ControlAddress,
+			IsFull:        n.status.GetIsFull(),
 			FailureDomain: n.record.FailureDomain, Version: n.status.GetBinaryVersion(),
 			OwnerCount: uint32(n.roleCounts[roleOwner]), StandbyCount: uint32(n.roleCounts[wire.Role_ROLE_STANDBY]),
 			WitnessCount: uint32(n.roleCounts[wire.Role_ROLE_WITNESS]), MirrorCount: uint32(n.roleCounts[wire.Role_ROLE_MIRROR]),

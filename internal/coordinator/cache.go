@@ -120,8 +120,12 @@ type group struct {
 	isDeleted bool
 	// epochTime is when this coordinator saw the epoch begin, or 0 if it did not.
 	epochTime time.Duration
+	// proposals are the recoveries that have sent the next epoch to the quorum, by its owner's node.
+	proposals map[string]*recovery
 	// floor is the highest `confirmed` that is known of the record's epoch.
 	floor uint64
+	// floorRaiseTime is when an owner's status last raised floor.
+	floorRaiseTime time.Duration
 	// volumesVersion is the earliest version of the record that is known to have its present volumes and sizes.
 	volumesVersion uint64
 	// status is the owner's last report, of any version of the record.
@@ -435,6 +439,7 @@ func (c *Coordinator) applyGroup(name string, event quorum.Event) error {
 	if record.Epoch != g.record.GetEpoch() {
 		if g.record != nil {
 			g.epochTime = c.getTime()
+			c.countEpoch(g, record)
 		}
 		g.floor, g.status, g.standbyFailTime, g.mirrorFailTime = 0, nil, 0, 0
 		g.blockedReason, g.completedCandidate, g.detection = "", nil, nil

@@ -59,7 +59,7 @@ func (c *Coordinator) raiseFloor(g *group, confirmed uint64) {
 	if confirmed <= g.floor {
 		return
 	}
-	g.floor = confirmed
+	g.floor, g.floorRaiseTime = confirmed, c.getTime()
 	if owner := c.nodes[g.record.Owner.Node]; owner != nil {
 		owner.hasNewFloors = true
 	}

@@ -15,6 +15,11 @@ type groupReport struct {
 	time time.Duration
 	// statuses are sorted by group ID, unless id is 0.
 	statuses []*wire.GroupStatus
+	// copies is from the process processID. It is nil if that is not ready, or is of 77829a80.
+	copies    *wire.CopyReport
+	processID uint64
+	// unlistingRevision is the revision from which the node reports the groups of copies that lack a record, or 0.
+	unlistingRevision int64
 
 	busiestVolumes, slowestVolumes []*wire.VolumeActivity
 }
@@ -24,6 +29,9 @@ func (r *groupReport) mergeStatus(status *wire.NodeStatus, now time.Duration) {
 	r.id, r.time = status.GroupReport.GetId(), now
 	r.busiestVolumes = status.GroupReport.GetBusiestVolumes()
 	r.slowestVolumes = status.GroupReport.GetSlowestVolumes()
+	if !status.GroupReport.GetAreCopiesUnchanged() {
+		r.copies, r.processID = status.GroupReport.GetCopies(), status.ProcessId
+	}
 	if !status.GroupReport.GetIsIncremental() {
 		r.statuses = status.Groups
 		return
@@ -46,6 +54,7 @@ func (r *groupReport) mergeStatus(status *wire.NodeStatus, now time.Duration) {
 // applyGroupReport applies a status that describes all groups of n.
 func (c *Coordinator) applyGroupReport(n *node, status *wire.NodeStatus, now time.Duration) {
 	n.report.mergeStatus(status, now)
+	c.unlistUnrecordedGroups(n, status.GroupReport.GetCopies())
 	if c.applyGroupStatuses(n.report.statuses, now) == len(n.ownedGroups) {
 		return
 	}

@@ -2,9 +2,12 @@ package coordinator
 
 import (
 	"maps"
+	"math"
+	"strconv"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/coordinator/health"
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
 // Metrics describe the cluster as the active controller sees it.
@@ -13,16 +16,18 @@ type Metrics struct {
 	VolumeCounts, NodeCounts                                   map[string]int
 	RegionStates                                               map[string]string
 	OpenFailoverCount, BlockedGroupCount, ThrottledVolumeCount int
-	MaxLag                                                     time.Duration
 	IncompleteMirrorCount, DisplacedVolumeCount                int
+	UnservedVolumeCount                                        int
+	// MaxLagSeconds is NaN if volumes exist, and no lag is known.
+	MaxLagSeconds float64
 	// PermanentlyOpenFailoverCount is not part of OpenFailoverCount, whose alert would otherwise never end.
 	PermanentlyOpenFailoverCount int
-	// MaxRecoveryTime is the longest estimate of the groups that have one.
+	// MaxRecoveryTime is the longest estimate of the groups that have one, or 0 if none has.
 	MaxRecoveryTime time.Duration
 	// RecoveryCount is the number of epochs that this coordinator has committed.
 	RecoveryCount uint64
-	// FullCopyCounts is the number of volumes by Volume.full_copy_count.
-	FullCopyCounts map[uint32]uint32
+	// FullCopyCounts is the number of volumes by Volume.full_copy_count in decimal, or "unknown".
+	FullCopyCounts map[string]uint32
 	// UnhealthyNodeCounts is by health.Cause.
 	UnhealthyNodeCounts map[string]int
 	// MoveCounts holds, by cause, how many of them changed the owner.
@@ -36,13 +41,19 @@ func (c *Coordinator) GetMetrics() Metrics {
 	metrics := Metrics{
 		VolumeCounts: map[string]int{}, NodeCounts: map[string]int{"up": 0, "down": 0, "draining": 0, "unknown": 0}, RegionStates: map[string]string{},
 		BlockedGroupCount: summary.blockedGroupCount, ThrottledVolumeCount: int(status.ThrottledVolumeCount),
-		MaxLag: time.Duration(status.MaxLagSeconds * float64(time.Second)), RecoveryCount: c.recoveryCount,
+		MaxLagSeconds: math.NaN(), RecoveryCount: c.recoveryCount, UnservedVolumeCount: int(status.GetUnservedVolumeCount()),
+	}
+	if status.MaxLagSeconds != nil {
+		metrics.MaxLagSeconds = *status.MaxLagSeconds
 	}
 	metrics.PermanentlyOpenFailoverCount = int(status.PermanentlyOpenFailoverCount)
 	metrics.OpenFailoverCount = int(status.OpenFailoverCount) - metrics.PermanentlyOpenFailoverCount
 	metrics.MaxRecoveryTime = summary.maxRecoveryTime
 	metrics.MoveCounts = maps.Clone(c.moves.counts)
-	metrics.FullCopyCounts = maps.Clone(status.FullCopyCounts)
+	metrics.FullCopyCounts = map[string]uint32{"unknown": status.UnknownCopiesVolumeCount}
+	for copyCount, volumeCount := range status.FullCopyCounts {
+		metrics.FullCopyCounts[strconv.Itoa(int(copyCount))] = volumeCount
+	}
 	metrics.DisplacedVolumeCount = int(status.DisplacedVolumeCount)
 	metrics.IncompleteMirrorCount = int(status.IncompleteMirrorCount)
 	for name, count := range status.ProtectionCounts {
@@ -62,4 +73,21 @@ func (c *Coordinator) GetMetrics() Metrics {
 		metrics.RegionStates[r.Name] = r.State
 	}
 	return metrics
+}
+
+// noteProposal precedes the commit of r, which can succeed after it has timed out.
+func (g *group) noteProposal(r *recovery) {
+	if g.proposals == nil {
+		g.proposals = map[string]*recovery{}
+	}
+	g.proposals[r.report.NewOwner.Node] = r
+}
+
+// countEpoch counts next, the record of a new epoch of g, if this coordinator has proposed it.
+func (c *Coordinator) countEpoch(g *group, next *wire.GroupRecord) {
+	if r := g.proposals[next.Owner.Node]; r != nil {
+		c.recoveryCount++
+		c.moves.countMove(r)
+	}
+	g.proposals = nil
 }

@@ -142,7 +142,6 @@ func (c *Coordinator) finishRecoveries(recoveries []*recovery) {
 		switch {
 		case r.err == nil:
 			committed = append(committed, r)
-			c.moves.countMove(r)
 		case r.cause == causePromote || r.group.record.Epoch != r.record.Epoch:
 		default:
 			if _, isBlocked := errors.AsType[*blockedError](r.err); isBlocked {
@@ -156,7 +155,6 @@ func (c *Coordinator) finishRecoveries(recoveries []*recovery) {
 		}
 	}
 	if len(committed) > 0 && !committed[0].isPreview {
-		c.recoveryCount += uint64(len(committed))
 		report := committed[0].report
 		c.logger.Info("recovered groups", "group_count", len(committed), "first_cause", report.Reason, "first_volume", committed[0].record.Volumes[0].Name,
 			"seal_seconds", time.Duration(report.SealedUnixNanoseconds-report.DetectedUnixNanoseconds).Seconds(),
@@ -461,6 +459,7 @@ func (c *Coordinator) commitEpochs(task *eventloop.Task, recoveries []*recovery)
 		r.keepMirrorWrites()
 		if !r.isPreview {
 			r.report.IncidentId = c.assignIncident(r.group, r.report)
+			r.group.noteProposal(r)
 			transaction := c.addEvents(joinTransactions(createGroupPut(next), guard), c.encodeEpochEvents(r, next)...)
 			committing, transactions = append(committing, r), append(transactions, transaction)
 		}

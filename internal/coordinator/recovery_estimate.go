@@ -10,7 +10,7 @@ import (
 // estimateRecoveryTime returns how long after the loss of its region the group would be promoted.
 // It reports false if that promotion might wait for a node, or fetch data that status omits.
 func (c *Coordinator) estimateRecoveryTime(g *group, status *wire.GroupStatus) (time.Duration, bool) {
-	protection := c.getProtection(g, status)
+	protection := c.getReportedProtection(g, status)
 	isKnown := protection == wire.Protection_PROTECTION_PROTECTED ||
 		protection == wire.Protection_PROTECTION_DEGRADED && !c.hasUnmeasuredSource(g.record, status)
 	if !isKnown {

@@ -14,17 +14,25 @@ import (
 type reportState struct {
 	id        uint64
 	roleIndex *roleIndex
+	copies    *wire.CopyReport
 }
 
 // reportGroups adds the groups that have changed since the report baseID to status, or all groups.
 func (e *Engine) reportGroups(status *wire.NodeStatus, baseID uint64, now time.Duration) {
 	e.observePeers(now)
 	index := e.getRoleIndex()
-	isIncremental := baseID != 0 && baseID == e.report.id && index == e.report.roleIndex
-	e.report = reportState{id: e.report.id + 1, roleIndex: index}
+	hasBase := baseID != 0 && baseID == e.report.id
+	isIncremental := hasBase && index == e.report.roleIndex
+	copies := e.describeCopies(index.replicas, now)
+	areCopiesUnchanged := hasBase && areCopyReportsEqual(copies, e.report.copies)
+	e.report = reportState{id: e.report.id + 1, roleIndex: index, copies: copies}
 	status.GroupReport = &wire.GroupReport{
 		Id: e.report.id, IsIncremental: isIncremental, LoadNanoseconds: int64(e.loadTime),
 		BusiestVolumes: e.usage.busiestVolumes, SlowestVolumes: e.usage.slowestVolumes,
+		AreCopiesUnchanged: areCopiesUnchanged,
+	}
+	if !areCopiesUnchanged {
+		status.GroupReport.Copies = copies
 	}
 	for _, g := range index.namedOwners {
 		o := g.owner

@@ -9,7 +9,8 @@ import (
 // roleIndex lists the node's groups by role, in the order of their IDs, so that periodic work
 // reads no records. It is immutable, and a change of any record discards it.
 type roleIndex struct {
-	namedOwners, mirrors []*group
+	// replicas are the groups that have a record.
+	replicas, namedOwners, mirrors []*group
 	// evictableMirrors omits the successors.
 	evictableMirrors []*group
 	// witnesses includes each former witness that has had a relay pin.
@@ -86,6 +87,9 @@ func (x *roleIndex) addGroup(g *group) {
 	x.tenants[g.metadata.Record.GetTenant()] = true
 	if g.isUnlisted() {
 		x.unlistedGroups = append(x.unlistedGroups, describeUnlistedGroup(g.metadata.UnlistedRecord))
+	}
+	if g.metadata.Record != nil {
+		x.replicas = append(x.replicas, g)
 	}
 	if g.isNamedOwner() {
 		x.namedOwners = append(x.namedOwners, g)

@@ -7,8 +7,12 @@ import (
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 )
 
-func (s *mockService) ListIncidents(context.Context, *epochvolv1.ListIncidentsRequest) (*epochvolv1.ListIncidentsResponse, error) {
-	return &epochvolv1.ListIncidentsResponse{Incidents: s.incidents}, s.checkAvailable()
+func (s *mockService) ListIncidents(_ context.Context, request *epochvolv1.ListIncidentsRequest) (*epochvolv1.ListIncidentsResponse, error) {
+	incidents := s.incidents
+	if request.MaxCount != 0 {
+		incidents = incidents[max(0, len(incidents)-int(request.MaxCount)):]
+	}
+	return &epochvolv1.ListIncidentsResponse{Incidents: incidents}, s.checkAvailable()
 }
 
 func TestPageShowsTheIncidentThatEndedLast(t *testing.T) {

@@ -34,6 +34,7 @@ type mockService struct {
 	isNorthIsolated                    bool
 	extraVolumeCount                   int
 	extraVolume                        *epochvolv1.Volume
+	editStatus                         func(*epochvolv1.GetStatusResponse)
 	incidents                          []*epochvolv1.Incident
 }
 
@@ -46,7 +47,7 @@ func (s *mockService) checkAvailable() error {
 
 func (s *mockService) GetStatus(context.Context, *epochvolv1.GetStatusRequest) (*epochvolv1.GetStatusResponse, error) {
 	status := &epochvolv1.GetStatusResponse{
-		ActiveController: "west-controller", VolumeCount: 4000, ThrottledVolumeCount: 40, MaxLagSeconds: 1.4, OpenFailoverCount: 650,
+		ActiveController: "west-controller", VolumeCount: 4000, ThrottledVolumeCount: 40, MaxLagSeconds: new(1.4), OpenFailoverCount: 650,
 		ProtectionCounts: map[string]uint32{"protected": 3996, "degraded": 3, "unknown": 1},
 		Backfill:         &epochvolv1.Backfill{TransferredBytes: 310 << 30, EstimatedTotalBytes: 480 << 30, EstimatedRemainingSeconds: new(400.0)},
 		Warnings:         []string{"node north-2 is down: " + markupText},
@@ -67,7 +68,7 @@ func (s *mockService) GetStatus(context.Context, *epochvolv1.GetStatusRequest) (
 		region := status.Regions[index/2]
 		status.Nodes = append(status.Nodes, &epochvolv1.Node{
 			Name: fmt.Sprintf("%s-%d", region.Name, index%2+1), Region: region.Name, State: "up",
-			CapacityBytes: 64 << 40, LiveBytes: uint64(20+5*index) << 40, OwnerCount: region.OwnedVolumeCount / 2, StandbyCount: 660,
+			CapacityBytes: 64 << 40, LiveBytes: new(uint64(20+5*index) << 40), OwnerCount: region.OwnedVolumeCount / 2, StandbyCount: 660,
 		})
 	}
 	status.Nodes[5].State = "down"
@@ -76,6 +77,9 @@ func (s *mockService) GetStatus(context.Context, *epochvolv1.GetStatusRequest) (
 	}
 	if s.isNorthDown.Load() {
 		status.Nodes[4].HealthCause, status.Nodes[5].HealthCause = "silent", "silent"
+	}
+	if s.editStatus != nil {
+		s.editStatus(status)
 	}
 	return status, s.checkAvailable()
 }
@@ -86,8 +90,8 @@ func (s *mockService) ListVolumes(context.Context, *epochvolv1.ListVolumesReques
 		volumes[index] = &epochvolv1.Volume{
 			Name: fmt.Sprintf("db-%d", index+1), Tenant: fmt.Sprintf("tenant-%d", index%37), Region: "west", HomeRegion: "west", Node: "west-1",
 			StandbyNode: "east-2", Epoch: 1, Mode: "async", SizeBytes: 200 << 30, Protection: "protected", IsServing: true,
-			Uri:         fmt.Sprintf("nbd://192.0.2.1:10809/db-%d@1", index+1),
-			IsThrottled: index%100 == 7, LagSeconds: new(float64(index%15) / 10),
+			Uri:           fmt.Sprintf("nbd://192.0.2.1:10809/db-%d@1", index+1),
+			FullCopyCount: new(uint32(3)), IsThrottled: index%100 == 7, LagSeconds: new(float64(index%15) / 10),
 		}
 	}
 	for _, volume := range volumes[:3] {

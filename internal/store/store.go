@@ -206,6 +206,14 @@ func (s *Store) GetReplica(group GroupID) ReplicaState {
 	return state
 }
 
+// HasSingleRange reports whether the replica exists and has no hole. Unlike GetReplica, it copies nothing.
+func (s *Store) HasSingleRange(group GroupID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	r := s.replicas[group]
+	return r != nil && len(r.ranges) == 1
+}
+
 func (s *Store) getFailure() error {
 	if failure := s.failure.Load(); failure != nil {
 		return *failure

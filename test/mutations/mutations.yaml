@@ -1086,9 +1086,58 @@
   rule: A volume is degraded until its returned standby has matched
   test: TestUncomparedStandbyIsDegraded
   edits:
-    - file: internal/coordinator/admin_status.go
+    - file: internal/coordinator/admin_protection.go
       old: "standby != nil && c.needsComparison("
       new: "false && c.needsComparison("
+- name: copies-counted-only-by-owner
+  rule: A full copy counts by the report of its own node
+  test: TestFullCopyCountIncludesStandbyAfterElection
+  edits:
+    - file: internal/coordinator/admin_full_copies.go
+      old: "if isDetached && end >= minEnd {"
+      new: "if false && end >= minEnd {"
+- name: outdated-copy-counted
+  rule: A copy that receives no log counts only with every confirmed write
+  test: TestFullCopyCountOmitsOutdatedStandby
+  edits:
+    - file: internal/coordinator/admin_full_copies.go
+      old: "if isDetached && end >= minEnd {"
+      new: "if isDetached && end >= min(minEnd, 0) {"
+- name: undecided-node-has-no-copy
+  rule: The number of full copies is unknown until each node is up or down
+  test: TestFullCopyCountIsUnknownUntilEachNodeIsJudged
+  edits:
+    - file: internal/coordinator/admin_full_copies.go
+      old: "isKnown = isKnown && !isUndecided(n)"
+      new: "_ = n"
+- name: unheard-witness-exposes
+  rule: A hole that an unheard remote store holds leaves a volume degraded
+  test: TestVolumeIsNotExposedAfterHandoverDuringCatchUp
+  edits:
+    - file: internal/coordinator/admin_protection.go
+      old: "if status.IsHoleOnUnheardStore &&"
+      new: "if false &&"
+- name: former-mirror-protects-nothing
+  rule: A retired remote copy that closes the hole leaves a volume degraded
+  test: TestFormerMirrorKeepsVolumeDegraded
+  edits:
+    - file: internal/coordinator/admin_protection.go
+      old: "return isDetached && end >= max(minEnd, 1)"
+      new: "return false && isDetached && end >= minEnd"
+- name: any-remote-copy-protects
+  rule: A remote copy that ends below the hole leaves a volume exposed
+  test: TestSnapshotIsNotReadyWhileIncompleteStandbyIsDown
+  edits:
+    - file: internal/coordinator/admin_protection.go
+      old: "return isDetached && end >= max(minEnd, 1)"
+      new: "return true || isDetached && end >= minEnd"
+- name: unrecorded-group-stays-listed
+  rule: A node learns of a group whose record the quorum lacks at its own revision
+  test: TestRecordLostAtTheNodesRevisionIsNotReportedAsAbsent
+  edits:
+    - file: internal/coordinator/group_report.go
+      old: "c.unlistUnrecordedGroups(n, status.GroupReport.GetCopies())"
+      new: "c.unlistUnrecordedGroups(n, nil)"
 - name: shorter-owner-list-kept
   rule: The mirror's list replaces a restored owner's shorter one
   test: TestMirrorsListReplacesShorterListOfRestoredOwner

@@ -112,8 +112,8 @@ func TestReturnedRegionHasItsStandbyBeforeItIsActive(t *testing.T) {
 			if c.quorum.regions[north].state == wire.RegionState_REGION_STATE_ACTIVE {
 				c.reportFailure("north is active without a complete standby: %s", describeRecord(c.group.record))
 			}
-			if volume := c.getListedVolume(); volume != nil && volume.FullCopyCount != 3 {
-				c.reportFailure("full_copy_count is %d, expected 3: %s", volume.FullCopyCount, describeRecord(c.group.record))
+			if volume := c.getListedVolume(); volume != nil && volume.GetFullCopyCount() != 3 {
+				c.reportFailure("full_copy_count is %d, expected 3: %s", volume.GetFullCopyCount(), describeRecord(c.group.record))
 			}
 		}
 		c.blockSessions(nil)

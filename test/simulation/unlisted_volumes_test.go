@@ -12,7 +12,6 @@ import (
 	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/quorum"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 func (c *scenario) listVolumeAs(caller, name string) error {
@@ -78,12 +77,11 @@ func TestRecordLostAtTheNodesRevisionIsNotReportedAsAbsent(t *testing.T) {
 		record := c.quorum.values[key]
 		delete(c.quorum.values, key)
 		c.electLeader(0)
-		c.task.SleepFor(2 * time.Second)
-		err := c.listVolumeAs("", "first")
-		if connect.CodeOf(err) == connect.CodeUnavailable {
-			err = nil
+		for range 40 {
+			c.requireCode(c.listVolumeAs("", "first"), connect.CodeUnavailable)
+			c.task.SleepFor(200 * time.Millisecond)
 		}
-		knownissue.ExpectFailure(t, "A volume whose record a corrupt quorum hides can be reported as absent", err, `^not_found: `)
+		c.requireCode(c.listVolumeAs("", "other"), connect.CodeNotFound)
 		c.quorum.values[key] = record
 		c.advanceRevision()
 		c.electLeader(0)

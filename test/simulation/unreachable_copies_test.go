@@ -42,8 +42,8 @@ func (c *scenario) startDuringOutage(n *node) {
 }
 
 func (c *scenario) requireFullCopyCount(expected uint32) {
-	if actual := c.getListedVolume().GetFullCopyCount(); actual != expected {
-		c.reportFailure("full_copy_count is %d, expected %d", actual, expected)
+	if volume := c.getListedVolume(); volume == nil || volume.FullCopyCount == nil || *volume.FullCopyCount != expected {
+		c.reportFailure("expected full_copy_count=%d: %v", expected, volume)
 	}
 }
 

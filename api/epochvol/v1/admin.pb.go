@@ -86,9 +86,11 @@ type Volume struct {
 	LocalCopies uint32 `protobuf:"varint,30,opt,name=local_copies,json=localCopies,proto3" json:"local_copies,omitempty"`
 	// The mirror holds a full copy and every acknowledged write.
 	IsMirrorComplete bool `protobuf:"varint,31,opt,name=is_mirror_complete,json=isMirrorComplete,proto3" json:"is_mirror_complete,omitempty"`
-	// The complete copies that are reachable now, the owner's included. A copy counts once its owner
-	// has reported it complete, and not while it awaits a comparison.
-	FullCopyCount uint32 `protobuf:"varint,370,opt,name=full_copy_count,json=fullCopyCount,proto3" json:"full_copy_count,omitempty"`
+	// The complete copies that are reachable now, the owner's included. A copy does not count while it
+	// awaits a comparison. Absent while the content or the reachability of a replica is unknown.
+	FullCopyCount *uint32 `protobuf:"varint,370,opt,name=full_copy_count,json=fullCopyCount,proto3,oneof" json:"full_copy_count,omitempty"`
+	// The copies that are known to count. It equals full_copy_count if that is present.
+	MinFullCopyCount uint32 `protobuf:"varint,371,opt,name=min_full_copy_count,json=minFullCopyCount,proto3" json:"min_full_copy_count,omitempty"`
 	// The number of full copies that other regions are to hold: 1, or 2 with the witness's.
 	RemoteCopies uint32 `protobuf:"varint,211,opt,name=remote_copies,json=remoteCopies,proto3" json:"remote_copies,omitempty"`
 	// remote_copies is 2, and the witness holds a full copy and receives the log.
@@ -112,7 +114,8 @@ type Volume struct {
 	// A connection may still have the mode, tenant or limits from before the last update.
 	IsUpdatePending bool `protobuf:"varint,70,opt,name=is_update_pending,json=isUpdatePending,proto3" json:"is_update_pending,omitempty"`
 	// The corrupt blocks that no replica has repaired yet, in the group's copy that has the most.
-	CorruptBlockCount uint64 `protobuf:"varint,90,opt,name=corrupt_block_count,json=corruptBlockCount,proto3" json:"corrupt_block_count,omitempty"`
+	// Absent while the owner's state is unknown.
+	CorruptBlockCount *uint64 `protobuf:"varint,90,opt,name=corrupt_block_count,json=corruptBlockCount,proto3,oneof" json:"corrupt_block_count,omitempty"`
 	// The volume's resizes and its group's snapshots, deleted ones included. Each takes one sequence.
 	SnapshotAndResizeCount uint64 `protobuf:"varint,261,opt,name=snapshot_and_resize_count,json=snapshotAndResizeCount,proto3" json:"snapshot_and_resize_count,omitempty"`
 	// Restore.source, until the restore is complete. Until then the content is partial: only an
@@ -397,8 +400,15 @@ func (x *Volume) GetIsMirrorComplete() bool {
 }
 
 func (x *Volume) GetFullCopyCount() uint32 {
+	if x != nil && x.FullCopyCount != nil {
+		return *x.FullCopyCount
+	}
+	return 0
+}
+
+func (x *Volume) GetMinFullCopyCount() uint32 {
 	if x != nil {
-		return x.FullCopyCount
+		return x.MinFullCopyCount
 	}
 	return 0
 }
@@ -488,8 +498,8 @@ func (x *Volume) GetIsUpdatePending() bool {
 }
 
 func (x *Volume) GetCorruptBlockCount() uint64 {
-	if x != nil {
-		return x.CorruptBlockCount
+	if x != nil && x.CorruptBlockCount != nil {
+		return *x.CorruptBlockCount
 	}
 	return 0
 }
@@ -3258,8 +3268,10 @@ type Region struct {
 	HomeVolumeCount uint32 `protobuf:"varint,6,opt,name=home_volume_count,json=homeVolumeCount,proto3" json:"home_volume_count,omitempty"`
 	// Those of away_volume_count that are moving to this region.
 	ReturningVolumeCount uint32 `protobuf:"varint,7,opt,name=returning_volume_count,json=returningVolumeCount,proto3" json:"returning_volume_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Those of GetStatusResponse.unserved_volume_count whose home and owner are in this region.
+	UnservedHomeVolumeCount uint32 `protobuf:"varint,8,opt,name=unserved_home_volume_count,json=unservedHomeVolumeCount,proto3" json:"unserved_home_volume_count,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Region) Reset() {
@@ -3341,21 +3353,29 @@ func (x *Region) GetReturningVolumeCount() uint32 {
 	return 0
 }
 
+func (x *Region) GetUnservedHomeVolumeCount() uint32 {
+	if x != nil {
+		return x.UnservedHomeVolumeCount
+	}
+	return 0
+}
+
 type Node struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Region string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
 	// "up", "down", "draining" or "unknown".
-	State          string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	CapacityBytes  uint64 `protobuf:"varint,4,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
-	LiveBytes      uint64 `protobuf:"varint,5,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
-	OwnerCount     uint32 `protobuf:"varint,6,opt,name=owner_count,json=ownerCount,proto3" json:"owner_count,omitempty"`
-	StandbyCount   uint32 `protobuf:"varint,7,opt,name=standby_count,json=standbyCount,proto3" json:"standby_count,omitempty"`
-	WitnessCount   uint32 `protobuf:"varint,8,opt,name=witness_count,json=witnessCount,proto3" json:"witness_count,omitempty"`
-	MirrorCount    uint32 `protobuf:"varint,9,opt,name=mirror_count,json=mirrorCount,proto3" json:"mirror_count,omitempty"`
-	Incarnation    uint64 `protobuf:"varint,10,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	NbdAddress     string `protobuf:"bytes,11,opt,name=nbd_address,json=nbdAddress,proto3" json:"nbd_address,omitempty"`
-	ControlAddress string `protobuf:"bytes,12,opt,name=control_address,json=controlAddress,proto3" json:"control_address,omitempty"`
+	State         string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	CapacityBytes uint64 `protobuf:"varint,4,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	// From the node's last reply. Absent if the active controller has had none.
+	LiveBytes      *uint64 `protobuf:"varint,5,opt,name=live_bytes,json=liveBytes,proto3,oneof" json:"live_bytes,omitempty"`
+	OwnerCount     uint32  `protobuf:"varint,6,opt,name=owner_count,json=ownerCount,proto3" json:"owner_count,omitempty"`
+	StandbyCount   uint32  `protobuf:"varint,7,opt,name=standby_count,json=standbyCount,proto3" json:"standby_count,omitempty"`
+	WitnessCount   uint32  `protobuf:"varint,8,opt,name=witness_count,json=witnessCount,proto3" json:"witness_count,omitempty"`
+	MirrorCount    uint32  `protobuf:"varint,9,opt,name=mirror_count,json=mirrorCount,proto3" json:"mirror_count,omitempty"`
+	Incarnation    uint64  `protobuf:"varint,10,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	NbdAddress     string  `protobuf:"bytes,11,opt,name=nbd_address,json=nbdAddress,proto3" json:"nbd_address,omitempty"`
+	ControlAddress string  `protobuf:"bytes,12,opt,name=control_address,json=controlAddress,proto3" json:"control_address,omitempty"`
 	// For a draining node: why one of its groups cannot leave it now.
 	BlockedReason string `protobuf:"bytes,13,opt,name=blocked_reason,json=blockedReason,proto3" json:"blocked_reason,omitempty"`
 	// For a draining node that is not timed out: the lists of lost writes that have yet to leave it.
@@ -3365,6 +3385,8 @@ type Node struct {
 	HealthCause string `protobuf:"bytes,15,opt,name=health_cause,json=healthCause,proto3" json:"health_cause,omitempty"`
 	// A mirror shares its owner's failure domain only in a region that has no other.
 	FailureDomain string `protobuf:"bytes,16,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
+	// The node's standbys take no more data, and its volumes refuse writes or soon will.
+	IsFull bool `protobuf:"varint,17,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
 	// The version of the binary in the node's last reply. Empty if it is unknown.
 	Version       string `protobuf:"bytes,20,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3430,8 +3452,8 @@ func (x *Node) GetCapacityBytes() uint64 {
 }
 
 func (x *Node) GetLiveBytes() uint64 {
-	if x != nil {
-		return x.LiveBytes
+	if x != nil && x.LiveBytes != nil {
+		return *x.LiveBytes
 	}
 	return 0
 }
@@ -3511,6 +3533,13 @@ func (x *Node) GetFailureDomain() string {
 		return x.FailureDomain
 	}
 	return ""
+}
+
+func (x *Node) GetIsFull() bool {
+	if x != nil {
+		return x.IsFull
+	}
+	return false
 }
 
 func (x *Node) GetVersion() string {
@@ -3634,12 +3663,18 @@ type GetStatusResponse struct {
 	VolumeCount      uint32                 `protobuf:"varint,5,opt,name=volume_count,json=volumeCount,proto3" json:"volume_count,omitempty"`
 	// By Volume.protection.
 	ProtectionCounts map[string]uint32 `protobuf:"bytes,6,rep,name=protection_counts,json=protectionCounts,proto3" json:"protection_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The number of volumes by Volume.full_copy_count.
-	FullCopyCounts       map[uint32]uint32 `protobuf:"bytes,370,rep,name=full_copy_counts,json=fullCopyCounts,proto3" json:"full_copy_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	ThrottledVolumeCount uint32            `protobuf:"varint,7,opt,name=throttled_volume_count,json=throttledVolumeCount,proto3" json:"throttled_volume_count,omitempty"`
-	// Over the volumes whose lag is known.
-	MaxLagSeconds  float64 `protobuf:"fixed64,8,opt,name=max_lag_seconds,json=maxLagSeconds,proto3" json:"max_lag_seconds,omitempty"`
-	LagBreachCount uint64  `protobuf:"varint,9,opt,name=lag_breach_count,json=lagBreachCount,proto3" json:"lag_breach_count,omitempty"`
+	// The number of volumes by Volume.full_copy_count, and of those in which it is absent.
+	FullCopyCounts           map[uint32]uint32 `protobuf:"bytes,370,rep,name=full_copy_counts,json=fullCopyCounts,proto3" json:"full_copy_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	UnknownCopiesVolumeCount uint32            `protobuf:"varint,371,opt,name=unknown_copies_volume_count,json=unknownCopiesVolumeCount,proto3" json:"unknown_copies_volume_count,omitempty"`
+	// The volumes without is_serving, except those that are being cloned or deleted. That includes
+	// the volumes whose owner does not answer. A controller of 77829a80 omits it.
+	UnservedVolumeCount *uint32 `protobuf:"varint,372,opt,name=unserved_volume_count,json=unservedVolumeCount,proto3,oneof" json:"unserved_volume_count,omitempty"`
+	// The volumes with is_cloning.
+	CloningVolumeCount   uint32 `protobuf:"varint,373,opt,name=cloning_volume_count,json=cloningVolumeCount,proto3" json:"cloning_volume_count,omitempty"`
+	ThrottledVolumeCount uint32 `protobuf:"varint,7,opt,name=throttled_volume_count,json=throttledVolumeCount,proto3" json:"throttled_volume_count,omitempty"`
+	// Over the volumes whose lag is known. Absent if volumes exist, and no lag is known.
+	MaxLagSeconds  *float64 `protobuf:"fixed64,8,opt,name=max_lag_seconds,json=maxLagSeconds,proto3,oneof" json:"max_lag_seconds,omitempty"`
+	LagBreachCount uint64   `protobuf:"varint,9,opt,name=lag_breach_count,json=lagBreachCount,proto3" json:"lag_breach_count,omitempty"`
 	// Summed over all volumes; absent if none is being backfilled.
 	Backfill *Backfill `protobuf:"bytes,10,opt,name=backfill,proto3" json:"backfill,omitempty"`
 	// The results of ListFailovers whose state is "open".
@@ -3745,6 +3780,27 @@ func (x *GetStatusResponse) GetFullCopyCounts() map[uint32]uint32 {
 	return nil
 }
 
+func (x *GetStatusResponse) GetUnknownCopiesVolumeCount() uint32 {
+	if x != nil {
+		return x.UnknownCopiesVolumeCount
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetUnservedVolumeCount() uint32 {
+	if x != nil && x.UnservedVolumeCount != nil {
+		return *x.UnservedVolumeCount
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetCloningVolumeCount() uint32 {
+	if x != nil {
+		return x.CloningVolumeCount
+	}
+	return 0
+}
+
 func (x *GetStatusResponse) GetThrottledVolumeCount() uint32 {
 	if x != nil {
 		return x.ThrottledVolumeCount
@@ -3753,8 +3809,8 @@ func (x *GetStatusResponse) GetThrottledVolumeCount() uint32 {
 }
 
 func (x *GetStatusResponse) GetMaxLagSeconds() float64 {
-	if x != nil {
-		return x.MaxLagSeconds
+	if x != nil && x.MaxLagSeconds != nil {
+		return *x.MaxLagSeconds
 	}
 	return 0
 }
@@ -5944,7 +6000,7 @@ var File_epochvol_v1_admin_proto protoreflect.FileDescriptor
 
 const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x18epochvol/v1/events.proto\x1a\x17epochvol/v1/stats.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf4\x10\n" +
+	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x18epochvol/v1/events.proto\x1a\x17epochvol/v1/stats.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xda\x11\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uri\x18\x02 \x01(\tR\x03uri\x12\x16\n" +
@@ -5989,8 +6045,9 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x02id\x18\x1c \x01(\tR\x02id\x12A\n" +
 	"\x1aestimated_recovery_seconds\x18\x1d \x01(\x01H\x01R\x18estimatedRecoverySeconds\x88\x01\x01\x12!\n" +
 	"\flocal_copies\x18\x1e \x01(\rR\vlocalCopies\x12,\n" +
-	"\x12is_mirror_complete\x18\x1f \x01(\bR\x10isMirrorComplete\x12'\n" +
-	"\x0ffull_copy_count\x18\xf2\x02 \x01(\rR\rfullCopyCount\x12$\n" +
+	"\x12is_mirror_complete\x18\x1f \x01(\bR\x10isMirrorComplete\x12,\n" +
+	"\x0ffull_copy_count\x18\xf2\x02 \x01(\rH\x02R\rfullCopyCount\x88\x01\x01\x12.\n" +
+	"\x13min_full_copy_count\x18\xf3\x02 \x01(\rR\x10minFullCopyCount\x12$\n" +
 	"\rremote_copies\x18\xd3\x01 \x01(\rR\fremoteCopies\x12/\n" +
 	"\x13is_witness_complete\x18\xd4\x01 \x01(\bR\x11isWitnessComplete\x12A\n" +
 	"\x10witness_backfill\x18\xd5\x01 \x01(\v2\x15.epochvol.v1.BackfillR\x0fwitnessBackfill\x12\x19\n" +
@@ -6000,11 +6057,11 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x15has_own_max_bandwidth\x18# \x01(\bR\x12hasOwnMaxBandwidth\x12>\n" +
 	"\x0fmirror_backfill\x18$ \x01(\v2\x15.epochvol.v1.BackfillR\x0emirrorBackfill\x12\"\n" +
 	"\n" +
-	"used_bytes\x182 \x01(\x04H\x02R\tusedBytes\x88\x01\x01\x129\n" +
+	"used_bytes\x182 \x01(\x04H\x03R\tusedBytes\x88\x01\x01\x129\n" +
 	"\vattachments\x18( \x03(\v2\x17.epochvol.v1.AttachmentR\vattachments\x122\n" +
-	"\x12attachment_version\x18) \x01(\x04H\x03R\x11attachmentVersion\x88\x01\x01\x12*\n" +
-	"\x11is_update_pending\x18F \x01(\bR\x0fisUpdatePending\x12.\n" +
-	"\x13corrupt_block_count\x18Z \x01(\x04R\x11corruptBlockCount\x12:\n" +
+	"\x12attachment_version\x18) \x01(\x04H\x04R\x11attachmentVersion\x88\x01\x01\x12*\n" +
+	"\x11is_update_pending\x18F \x01(\bR\x0fisUpdatePending\x123\n" +
+	"\x13corrupt_block_count\x18Z \x01(\x04H\x05R\x11corruptBlockCount\x88\x01\x01\x12:\n" +
 	"\x19snapshot_and_resize_count\x18\x85\x02 \x01(\x04R\x16snapshotAndResizeCount\x12&\n" +
 	"\x0erestore_source\x18\x86\x03 \x01(\tR\rrestoreSource\x12\x1e\n" +
 	"\n" +
@@ -6012,9 +6069,11 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x06origin\x18\x91\x03 \x01(\tR\x06origin\x120\n" +
 	"\x13creation_parameters\x18\xd6\x03 \x01(\tR\x12creationParametersB\x0e\n" +
 	"\f_lag_secondsB\x1d\n" +
-	"\x1b_estimated_recovery_secondsB\r\n" +
+	"\x1b_estimated_recovery_secondsB\x12\n" +
+	"\x10_full_copy_countB\r\n" +
 	"\v_used_bytesB\x15\n" +
-	"\x13_attachment_version\"\xbc\x02\n" +
+	"\x13_attachment_versionB\x16\n" +
+	"\x14_corrupt_block_count\"\xbc\x02\n" +
 	"\n" +
 	"Attachment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -6260,7 +6319,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x10lost_write_count\x18\x06 \x01(\x04R\x0elostWriteCount\x12#\n" +
 	"\rlast_sequence\x18\a \x01(\x04R\flastSequence\"4\n" +
 	"\x15AddLostWritesResponse\x12\x1b\n" +
-	"\tis_stored\x18\x01 \x01(\bR\bisStored\"\xa2\x02\n" +
+	"\tis_stored\x18\x01 \x01(\bR\bisStored\"\xdf\x02\n" +
 	"\x06Region\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12,\n" +
@@ -6268,14 +6327,15 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x11away_volume_count\x18\x04 \x01(\rR\x0fawayVolumeCount\x122\n" +
 	"\x15pending_replica_count\x18\x05 \x01(\rR\x13pendingReplicaCount\x12*\n" +
 	"\x11home_volume_count\x18\x06 \x01(\rR\x0fhomeVolumeCount\x124\n" +
-	"\x16returning_volume_count\x18\a \x01(\rR\x14returningVolumeCount\"\xc6\x04\n" +
+	"\x16returning_volume_count\x18\a \x01(\rR\x14returningVolumeCount\x12;\n" +
+	"\x1aunserved_home_volume_count\x18\b \x01(\rR\x17unservedHomeVolumeCount\"\xf3\x04\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12%\n" +
-	"\x0ecapacity_bytes\x18\x04 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
+	"\x0ecapacity_bytes\x18\x04 \x01(\x04R\rcapacityBytes\x12\"\n" +
 	"\n" +
-	"live_bytes\x18\x05 \x01(\x04R\tliveBytes\x12\x1f\n" +
+	"live_bytes\x18\x05 \x01(\x04H\x00R\tliveBytes\x88\x01\x01\x12\x1f\n" +
 	"\vowner_count\x18\x06 \x01(\rR\n" +
 	"ownerCount\x12#\n" +
 	"\rstandby_count\x18\a \x01(\rR\fstandbyCount\x12#\n" +
@@ -6289,8 +6349,10 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x0eblocked_reason\x18\r \x01(\tR\rblockedReason\x121\n" +
 	"\x15lost_write_list_count\x18\x0e \x01(\rR\x12lostWriteListCount\x12!\n" +
 	"\fhealth_cause\x18\x0f \x01(\tR\vhealthCause\x12%\n" +
-	"\x0efailure_domain\x18\x10 \x01(\tR\rfailureDomain\x12\x18\n" +
-	"\aversion\x18\x14 \x01(\tR\aversion\"\xa3\x01\n" +
+	"\x0efailure_domain\x18\x10 \x01(\tR\rfailureDomain\x12\x17\n" +
+	"\ais_full\x18\x11 \x01(\bR\x06isFull\x12\x18\n" +
+	"\aversion\x18\x14 \x01(\tR\aversionB\r\n" +
+	"\v_live_bytes\"\xa3\x01\n" +
 	"\x04Link\x12\x1f\n" +
 	"\vfrom_region\x18\x01 \x01(\tR\n" +
 	"fromRegion\x12\x1b\n" +
@@ -6298,8 +6360,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x05is_up\x18\x03 \x01(\bR\x04isUp\x121\n" +
 	"\x12round_trip_seconds\x18\x04 \x01(\x01H\x00R\x10roundTripSeconds\x88\x01\x01B\x15\n" +
 	"\x13_round_trip_seconds\"\x12\n" +
-	"\x10GetStatusRequest\"\xa8\n" +
-	"\n" +
+	"\x10GetStatusRequest\"\x88\f\n" +
 	"\x11GetStatusResponse\x12+\n" +
 	"\x11active_controller\x18\x01 \x01(\tR\x10activeController\x12-\n" +
 	"\aregions\x18\x02 \x03(\v2\x13.epochvol.v1.RegionR\aregions\x12'\n" +
@@ -6307,9 +6368,12 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x05links\x18\x04 \x03(\v2\x11.epochvol.v1.LinkR\x05links\x12!\n" +
 	"\fvolume_count\x18\x05 \x01(\rR\vvolumeCount\x12a\n" +
 	"\x11protection_counts\x18\x06 \x03(\v24.epochvol.v1.GetStatusResponse.ProtectionCountsEntryR\x10protectionCounts\x12]\n" +
-	"\x10full_copy_counts\x18\xf2\x02 \x03(\v22.epochvol.v1.GetStatusResponse.FullCopyCountsEntryR\x0efullCopyCounts\x124\n" +
-	"\x16throttled_volume_count\x18\a \x01(\rR\x14throttledVolumeCount\x12&\n" +
-	"\x0fmax_lag_seconds\x18\b \x01(\x01R\rmaxLagSeconds\x12(\n" +
+	"\x10full_copy_counts\x18\xf2\x02 \x03(\v22.epochvol.v1.GetStatusResponse.FullCopyCountsEntryR\x0efullCopyCounts\x12>\n" +
+	"\x1bunknown_copies_volume_count\x18\xf3\x02 \x01(\rR\x18unknownCopiesVolumeCount\x128\n" +
+	"\x15unserved_volume_count\x18\xf4\x02 \x01(\rH\x00R\x13unservedVolumeCount\x88\x01\x01\x121\n" +
+	"\x14cloning_volume_count\x18\xf5\x02 \x01(\rR\x12cloningVolumeCount\x124\n" +
+	"\x16throttled_volume_count\x18\a \x01(\rR\x14throttledVolumeCount\x12+\n" +
+	"\x0fmax_lag_seconds\x18\b \x01(\x01H\x01R\rmaxLagSeconds\x88\x01\x01\x12(\n" +
 	"\x10lag_breach_count\x18\t \x01(\x04R\x0elagBreachCount\x121\n" +
 	"\bbackfill\x18\n" +
 	" \x01(\v2\x15.epochvol.v1.BackfillR\bbackfill\x12.\n" +
@@ -6329,7 +6393,9 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aA\n" +
 	"\x13FullCopyCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"h\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\x18\n" +
+	"\x16_unserved_volume_countB\x12\n" +
+	"\x10_max_lag_seconds\"h\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -6769,7 +6835,9 @@ func file_epochvol_v1_admin_proto_init() {
 	file_epochvol_v1_admin_proto_msgTypes[7].OneofWrappers = []any{}
 	file_epochvol_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}
 	file_epochvol_v1_admin_proto_msgTypes[28].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[37].OneofWrappers = []any{}
 	file_epochvol_v1_admin_proto_msgTypes[38].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[40].OneofWrappers = []any{}
 	file_epochvol_v1_admin_proto_msgTypes[52].OneofWrappers = []any{}
 	file_epochvol_v1_admin_proto_msgTypes[61].OneofWrappers = []any{}
 	file_epochvol_v1_admin_proto_msgTypes[69].OneofWrappers = []any{}

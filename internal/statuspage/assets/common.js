@@ -19,8 +19,8 @@ export function createNotice(severity, text) {
 
 const SEVERITIES = new Map([
   ...["active", "up", "protected", "complete"].map((state) => [state, "good"]),
-  ...["resyncing", "draining", "degraded", "throttled", "open", "waiting"].map((state) => [state, "warning"]),
-  ...["failed", "down", "exposed", "not serving", "unreachable", "ongoing"].map((state) => [state, "bad"]),
+  ...["resyncing", "draining", "degraded", "throttled", "open", "waiting", "cloning"].map((state) => [state, "warning"]),
+  ...["failed", "down", "exposed", "not serving", "unreachable", "ongoing", "full"].map((state) => [state, "bad"]),
 ]);
 
 export function createBadge(state = UNKNOWN) {

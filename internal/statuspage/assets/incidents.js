@@ -4,11 +4,27 @@ import {
   formatCount, formatSeconds, formatTime, updateChildren,
 } from "./common.js";
 
-// Returns the incidents that have not ended, newest first, or else the one that ended last.
+const LOSS_DISPLAY_MILLISECONDS = 24 * 3600 * 1000;
+
+export const isLostOrUnknown = (loss) => loss.lostWriteCount !== "0";
+
+// Returns, newest first, the incidents that go on or else the one that ended last, and each with
+// lost writes or an unknown loss that ended within a day of the latest start or end.
 export function selectIncidents(incidents) {
-  const ongoing = incidents.filter((incident) => !incident.endTime);
-  if (ongoing.length) return ongoing.toReversed();
-  return incidents.toSorted((a, b) => Date.parse(a.endTime) - Date.parse(b.endTime)).slice(-1);
+  const getChangeTime = (incident) => Date.parse(incident.endTime ?? incident.startTime);
+  const isOngoing = (incident) => !incident.endTime || incident.waitingVolumeCount > 0;
+  const latest = incidents.toSorted((a, b) => getChangeTime(a) - getChangeTime(b)).at(-1);
+  const hasRecentLoss = (incident) =>
+    incident.losses?.some(isLostOrUnknown) && getChangeTime(latest) - getChangeTime(incident) < LOSS_DISPLAY_MILLISECONDS;
+  const fallback = incidents.some(isOngoing) ? undefined : latest;
+  return incidents.filter((incident) => isOngoing(incident) || hasRecentLoss(incident) || incident === fallback).toReversed();
+}
+
+// Returns the tenants' losses in shownIncidents, and those of any incident that are not known to be 0.
+export function selectLosses(incidents, shownIncidents) {
+  return incidents.flatMap((incident) => (incident.losses ?? [])
+    .filter((loss) => isLostOrUnknown(loss) || shownIncidents.includes(incident))
+    .map((loss) => ({ ...loss, incident })));
 }
 
 export function describeLosses(losses) {
@@ -35,7 +51,8 @@ function createIncident(incident) {
     const describeRank = (rank) => `${rank} ${formatSeconds(incident[`${rank}WritableSeconds`])}`;
     facts.push(["Writable after", ["first", "median", "last"].map(describeRank).join(" · ")]);
   }
-  if (losses) facts.push(["Lost writes", describeLosses(losses)]);
+  const waitingNote = waitingVolumeCount ? `${UNKNOWN} for the volumes without a new owner` : "";
+  if (losses || waitingNote) facts.push(["Lost writes", [losses && describeLosses(losses), waitingNote].filter(Boolean).join("; ")]);
   const subject = incident.failureDomain ? `${incident.failureDomain} (${incident.nodes.length} nodes)` : incident.node ?? incident.region;
   const title = `Incident ${incident.id}: ${incident.reason.replaceAll("_", " ")}, ${subject} `;
   return createElement("section", { className: incident.endTime ? "" : "ongoing" },
@@ -54,10 +71,13 @@ function describeFailbackStep({ name, state, returningVolumeCount }) {
 
 export function renderFailback(section, { regions = [] }) {
   const rows = regions.filter((region) => region.awayVolumeCount && region.homeVolumeCount).map((region) => {
-    const presentCount = region.homeVolumeCount - region.awayVolumeCount;
+    const { unservedHomeVolumeCount: unservedCount = 0 } = region;
+    const presentCount = region.homeVolumeCount - region.awayVolumeCount - unservedCount;
     const counts = `${formatCount(presentCount)} of ${formatCount(region.homeVolumeCount)}`;
     return createElement("div", {}, createProgress(presentCount, region.homeVolumeCount),
-      `${counts} volumes are at home in ${region.name} · ${describeFailbackStep(region)}`);
+      `${counts} volumes are at home in ${region.name}`,
+      unservedCount ? createText("bad", ` · ${formatCount(unservedCount)} more are there and do not serve`) : "",
+      ` · ${describeFailbackStep(region)}`);
   });
   section.hidden = rows.length === 0;
   updateChildren(section, createElement("h2", {}, "Failback"), ...rows);

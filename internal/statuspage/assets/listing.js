@@ -24,7 +24,7 @@ export class Listing {
       ariaLabel: `Subset of ${options.title}`,
       onchange: () => setParameter(`${id}-subset`, this.subset.selectedIndex ? this.subset.value : ""),
     }, ...Object.keys(options.subsets).map((label) =>
-      createElement("option", { value: label, selected: label === getParameter(`${id}-subset`) }, label)));
+      createElement("option", { value: label, selected: label.toLowerCase() === getParameter(`${id}-subset`).toLowerCase() }, label)));
     this.notice = Object.assign(createNotice("bad", ""), { hidden: true });
     this.table = createElement("div", { className: "scroll" });
     this.updateTime = createElement("small", {});

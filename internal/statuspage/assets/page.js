@@ -7,7 +7,7 @@ import {
   RefusalError, STALE_MILLISECONDS, callAdmin, canSwitch, controllers, listFailures, pollStatus,
   selectedController, sleepFor,
 } from "./connection.js";
-import { describeLosses, renderFailback, renderIncidents, selectIncidents } from "./incidents.js";
+import { describeLosses, isLostOrUnknown, renderFailback, renderIncidents, selectIncidents, selectLosses } from "./incidents.js";
 import { addLagSample } from "./lag_plot.js";
 import { Listing } from "./listing.js";
 import { matchesParameter, setChoices } from "./query.js";
@@ -18,7 +18,6 @@ const LISTING_INTERVAL_MILLISECONDS = 2000;
 // Listing 40,000 volumes takes the active controller's time, so it is repeated only every 20 s.
 const INTERVAL_MILLISECONDS_PER_ROW = 0.5;
 const MAX_WARNING_COUNT = 8;
-const MAX_INCIDENT_COUNT = 10;
 
 const getElement = (id) => document.getElementById(id);
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
@@ -32,16 +31,32 @@ const isUp = (node) => ["up", "draining"].includes(node.state);
 // A region stays active for region_timeout after its last node has stopped answering.
 const isUnreachable = (region, nodes) => region.state !== "failed" && !nodes.some((node) => node.region === region.name && isUp(node));
 const isUnprotected = (volume) => volume.protection !== "protected";
-const hasTooFewCopies = (volume) => (volume.fullCopyCount ?? 0) < 2;
-const getUrgency = (volume) => 8 * !volume.isServing + 4 * (volume.protection === "exposed") + 2 * isUnprotected(volume) + Number(volume.isThrottled ?? false);
+const isUnserved = (volume) => !volume.isServing && !volume.isCloning;
+const hasTooFewCopies = (volume) => volume.fullCopyCount !== undefined && volume.fullCopyCount < 2;
+const findBackfill = (volume) => volume.backfill ?? volume.witnessBackfill ?? volume.mirrorBackfill;
+const getUrgency = (volume) => 8 * isUnserved(volume) + 4 * (volume.protection === "exposed") + 2 * isUnprotected(volume) + Number(volume.isThrottled ?? false);
+
+function describeVolumeState(volume) {
+  if (volume.isCloning) return createBadge("cloning");
+  return [createBadge(volume.protection), volume.isThrottled ? createBadge("throttled") : "", volume.isServing ? "" : createBadge("not serving")];
+}
+
+function describeFullCopies(volume) {
+  if (volume.fullCopyCount !== undefined) return createText(hasTooFewCopies(volume) ? "bad" : "", formatCount(volume.fullCopyCount));
+  return createText("muted", volume.minFullCopyCount ? `at least ${volume.minFullCopyCount}` : UNKNOWN);
+}
 
 function describeVolumeActivity(volume) {
   if (volume.blockedReason) return createText("bad", volume.blockedReason);
-  if (volume.backfill) {
-    const { transferredBytes, estimatedTotalBytes, estimatedRemainingSeconds } = volume.backfill;
-    return [createProgress(transferredBytes, estimatedTotalBytes), `${formatSeconds(estimatedRemainingSeconds)} left`];
+  if (isUnserved(volume) && volume.recoveryState === "pending") return createText("bad", `waits for ${volume.node} to return or be replaced`);
+  if (findBackfill(volume)) {
+    const { transferredBytes, estimatedTotalBytes, estimatedRemainingSeconds } = findBackfill(volume);
+    const role = volume.backfill ? "standby" : volume.witnessBackfill ? "witness" : "mirror";
+    return [createProgress(transferredBytes, estimatedTotalBytes), `${role}: ${formatSeconds(estimatedRemainingSeconds)} left`];
   }
+  if (volume.isCloning) return "serves once another region holds its data";
   if (volume.targetRegion) return `moving to ${volume.targetRegion}`;
+  if (!volume.isServing) return createText("bad", `${volume.node} has not reported that it serves`);
   return volume.region === volume.homeRegion ? "" : createText("muted", `home is ${volume.homeRegion}`);
 }
 
@@ -52,8 +67,8 @@ const volumeListing = new Listing(getElement("volumes"), {
     Unprotected: isUnprotected,
     "Under 2 copies": hasTooFewCopies,
     Throttled: (volume) => volume.isThrottled,
-    "Not serving": (volume) => !volume.isServing,
-    Resynchronizing: (volume) => volume.backfill,
+    "Not serving": isUnserved,
+    Resynchronizing: (volume) => findBackfill(volume) && !volume.isCloning,
     "Away from home": (volume) => volume.region !== volume.homeRegion,
   },
   isIncluded: (volume) => matchesParameter("tenant", volume.tenant) && matchesParameter("region", volume.region),
@@ -62,10 +77,7 @@ const volumeListing = new Listing(getElement("volumes"), {
   columns: [
     { title: "Name", className: "wrap", render: (volume) => volume.name },
     { title: "Tenant", render: (volume) => volume.tenant },
-    {
-      title: "State",
-      render: (volume) => [createBadge(volume.protection), volume.isThrottled ? createBadge("throttled") : "", volume.isServing ? "" : createBadge("not serving")],
-    },
+    { title: "State", render: describeVolumeState },
     {
       title: "Lag", className: "number", getSortValue: (volume) => volume.lagSeconds ?? -1,
       render: (volume) => createText(getLagSeverity(volume.lagSeconds), formatSeconds(volume.lagSeconds)),
@@ -76,10 +88,7 @@ const volumeListing = new Listing(getElement("volumes"), {
     { title: "Mode", render: (volume) => volume.mode },
     { title: "Size", className: "number", render: (volume) => formatBytes(volume.sizeBytes) },
     { title: "Epoch", className: "number", render: (volume) => volume.epoch },
-    {
-      title: "Full copies", className: "number",
-      render: (volume) => createText(hasTooFewCopies(volume) ? "bad" : "", formatCount(volume.fullCopyCount)),
-    },
+    { title: "Full copies", className: "number", render: describeFullCopies },
     { title: "Activity", className: "wrap", render: describeVolumeActivity },
     { title: "URI", className: "uri", render: (volume) => volume.uri },
   ],
@@ -113,7 +122,7 @@ const failoverListing = new Listing(getElement("failovers"), {
 
 const lossListing = new Listing(getElement("losses"), {
   title: "Loss by tenant", placeholder: "Tenant", pageSize: 5,
-  subsets: { All: () => true, "Lost or unknown": (loss) => loss.lostWriteCount !== "0" },
+  subsets: { All: () => true, "Lost or unknown": isLostOrUnknown },
   isIncluded: (loss) => matchesParameter("tenant", loss.tenant) && matchesParameter("region", loss.incident.region),
   getSearchFields: (loss) => [loss.tenant],
   compareRows: (a, b) => b.incident.id - a.incident.id,
@@ -129,26 +138,35 @@ const lossListing = new Listing(getElement("losses"), {
 
 function describeNodeSpace(node) {
   if (!isUp(node) || !node.capacityBytes) return createText("muted", UNKNOWN);
-  return [createProgress(node.liveBytes, node.capacityBytes), `${formatBytes(node.liveBytes)} of ${formatBytes(node.capacityBytes)}`];
+  const text = `${formatBytes(node.liveBytes)} of ${formatBytes(node.capacityBytes)}`;
+  return [createProgress(node.liveBytes, node.capacityBytes), text, ...(node.isFull ? [" ", createBadge("full")] : [])];
 }
+
+// The state "down" implies the cause "silent".
+function describeNodeState({ state, healthCause = "silent", blockedReason }) {
+  const cause = healthCause === "silent" ? "" : createText("badge bad", healthCause.replaceAll("_", " "));
+  return [createBadge(state), cause, blockedReason ? createText("bad", blockedReason) : ""];
+}
+
+const hasNodeFault = (node) => Boolean(node.state !== "up" || node.healthCause || node.isFull);
 
 const nodeListing = new Listing(getElement("nodes"), {
   title: "Nodes", placeholder: "Name or version", pageSize: 12,
-  subsets: { All: () => true, "Not up": (node) => node.state !== "up" },
+  subsets: { All: () => true, "Not up": (node) => node.state !== "up", "With a fault": hasNodeFault },
   isIncluded: (node) => matchesParameter("region", node.region),
   getSearchFields: (node) => [node.name, node.version],
-  compareRows: (a, b) => (a.state === "up") - (b.state === "up") || compareNames(a.name, b.name),
+  compareRows: (a, b) => hasNodeFault(b) - hasNodeFault(a) || compareNames(a.name, b.name),
   columns: [
     { title: "Name", render: (node) => node.name },
     { title: "Region", render: (node) => node.region },
-    { title: "State", render: (node) => createBadge(node.state) },
+    { title: "State", className: "wrap", render: describeNodeState },
     { title: "Space", render: describeNodeSpace },
     ...["Owner", "Standby", "Witness", "Mirror"].map((title) => ({ title, className: "number", render: (node) => formatCount(node[`${title.toLowerCase()}Count`]) })),
     { title: "Version", render: (node) => node.version },
   ],
 });
 
-// The API reports 0 if no volume's lag is known.
+// A controller of 77829a80 omits a lag of 0.
 function getWorstLag(status) {
   return status && (status.protectionCounts?.unknown ?? 0) < (status.volumeCount ?? 0) ? (status.maxLagSeconds ?? 0) : undefined;
 }
@@ -161,11 +179,19 @@ function renderSummary(status) {
   const { protected: protectedCount = 0, ...otherCounts } = status?.protectionCounts ?? {};
   const otherStates = Object.entries(otherCounts).filter(([, count]) => count).sort().map(([state, count]) => `${formatCount(count)} ${state}`);
   const worstLag = getWorstLag(status);
-  const copyCounts = status?.fullCopyCounts ?? {};
+  const { fullCopyCounts = {}, unknownCopiesVolumeCount: unknownCopiesCount = 0, cloningVolumeCount: cloningCount = 0 } = status ?? {};
+  const fewCopiesCount = (fullCopyCounts[0] ?? 0) + (fullCopyCounts[1] ?? 0);
+  const copiesDetail = unknownCopiesCount ? `unknown for ${formatCount(unknownCopiesCount)}` : "full and reachable";
   updateChildren(getElement("summary"),
     createCountTile("Volumes", status?.volumeCount, "", `${formatCount(protectedCount)} protected`),
-    createCountTile("Unprotected", (status?.volumeCount ?? 0) - protectedCount, otherCounts.exposed ? "bad" : "warning", otherStates.join(", ") || "volumes"),
-    createCountTile("Under 2 copies", (copyCounts[0] ?? 0) + (copyCounts[1] ?? 0), "bad", "full and reachable"),
+    status?.unservedVolumeCount === undefined
+      ? createTile("Not serving", UNKNOWN, "muted", "see the table of volumes")
+      : createCountTile("Not serving", status.unservedVolumeCount, "bad", cloningCount ? `besides ${formatCount(cloningCount)} cloning` : "volumes"),
+    createCountTile("Unprotected", (status?.volumeCount ?? 0) - protectedCount, otherCounts.exposed > cloningCount ? "bad" : "warning",
+      (otherStates.join(", ") || "volumes") + (cloningCount ? `; ${formatCount(cloningCount)} cloning` : "")),
+    unknownCopiesCount && !fewCopiesCount
+      ? createTile("Under 2 copies", UNKNOWN, "muted", copiesDetail)
+      : createCountTile("Under 2 copies", fewCopiesCount, "bad", copiesDetail),
     createTile("Worst lag", status?.volumeCount ? formatSeconds(worstLag) : "–", getLagSeverity(worstLag),
       otherCounts.unknown ? `unknown for ${formatCount(otherCounts.unknown)} of ${formatCount(status.volumeCount)}` : "over all volumes"),
     createCountTile("Throttled", status?.throttledVolumeCount, "warning", "volumes"),
@@ -194,16 +220,21 @@ function renderTopology({ regions = [], links = [], nodes = [] }) {
     regions));
 }
 
+// A finished copy leaves both sums of backfill, so their ratio is no progress.
 function renderResynchronization({ regions = [], backfill }) {
+  const describePending = (count = 0) => `${formatCount(count)} more ${count === 1 ? "replica is" : "replicas are"}`;
   const facts = regions.filter((region) => region.state === "resyncing")
-    .map((region) => `${region.name} becomes active after ${formatCount(region.pendingReplicaCount)} more replicas are complete and verified`);
+    .map((region) => `${region.name} becomes active after ${describePending(region.pendingReplicaCount)} complete and verified`);
+  const title = facts.length ? "Resynchronization" : "Copies in progress";
   if (backfill) {
-    facts.unshift(`${formatBytes(backfill.transferredBytes)} of about ${formatBytes(backfill.estimatedTotalBytes)}`, `time left: ${formatSeconds(backfill.estimatedRemainingSeconds)}`);
+    const remainingBytes = Math.max(0, Number(backfill.estimatedTotalBytes ?? 0) - Number(backfill.transferredBytes ?? 0));
+    facts.unshift(`left to copy: ${backfill.estimatedTotalBytes ? `about ${formatBytes(remainingBytes)}` : UNKNOWN}`,
+      `time left: ${formatSeconds(backfill.estimatedRemainingSeconds)}`,
+      `the unfinished copies have ${formatBytes(backfill.transferredBytes)} of about ${formatBytes(backfill.estimatedTotalBytes)}`);
   }
   const section = getElement("resynchronization");
   section.hidden = facts.length === 0;
-  updateChildren(section, createElement("h2", {}, "Resynchronization"),
-    ...(backfill ? [createProgress(backfill.transferredBytes, backfill.estimatedTotalBytes)] : []), createText("muted", facts.join(" · ")));
+  updateChildren(section, createElement("h2", {}, title), createText("muted", facts.join(" · ")));
 }
 
 function renderBreaches({ lagBreaches = [], lagBreachCount }) {
@@ -322,9 +353,9 @@ pollListing(failoverListing, "ListFailovers", {}, "failovers", (failovers) => {
   failoverListing.setRows(failovers);
   refreshReport(failovers);
 });
-pollListing(lossListing, "ListIncidents", { maxCount: MAX_INCIDENT_COUNT }, "incidents", (allIncidents) => {
+pollListing(lossListing, "ListIncidents", {}, "incidents", (allIncidents) => {
   const incidents = selectIncidents(allIncidents);
-  const losses = incidents.flatMap((incident) => (incident.losses ?? []).map((loss) => ({ ...loss, incident })));
+  const losses = selectLosses(allIncidents, incidents);
   renderIncidents(getElement("incidents"), incidents);
   getElement("losses").hidden = losses.length === 0;
   lossListing.setRows(losses);

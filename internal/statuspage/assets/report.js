@@ -43,12 +43,13 @@ function createTimeline(failover) {
 }
 
 function renderSummary(failover) {
+  const writeTime = failover.lastSurvivingWriteTime ? formatTime(failover.lastSurvivingWriteTime) : "an unknown time";
   const facts = [
     ["Report", createBadge(failover.state)],
     ["Reason", (failover.reason ?? UNKNOWN).replaceAll("_", " ")],
     ["From", `${failover.oldNode ?? UNKNOWN} in ${failover.oldRegion}, epoch ${failover.oldEpoch}`],
     ["To", `${failover.newNode ?? UNKNOWN} in ${failover.newRegion}, epoch ${failover.newEpoch}`],
-    ["Last surviving write", `sequence ${formatCount(failover.lastSurvivingSequence)}, written at ${formatTime(failover.lastSurvivingWriteTime)}`],
+    ["Last surviving write", `sequence ${formatCount(failover.lastSurvivingSequence)}, written at ${writeTime}`],
     ["Lost writes", describeLoss(failover)],
     ...listLossBounds(failover),
   ];
