@@ -181,7 +181,7 @@ func (o *initOptions) buildCluster() (*config.Cluster, error) {
 			name, host := fmt.Sprintf("%s-%d", region, index+1), location.host
 			cluster.Nodes = append(cluster.Nodes, config.Node{
 				Name: name, Region: region, ListenHost: o.chooseListenHost(host),
-				DataDirectory: filepath.Join(location.parentDirectory, name), Capacity: o.capacity,
+				DataDirectory: filepath.Join(location.parentDirectory, name), MountPoint: location.mountPoint, Capacity: o.capacity,
 				NBDAddress: allocateAddress(host, o.nbdPort), PeerAddress: allocateAddress(host, o.peerPort), ControlAddress: allocateAddress(host, o.controlPort),
 				FailureDomain: domainsByHost[host], IndexMemory: o.indexMemory,
 			})

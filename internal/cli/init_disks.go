@@ -6,8 +6,8 @@ import (
 	"slices"
 )
 
-// nodeLocation is the host of a node, and the parent of its data directory.
-type nodeLocation struct{ host, parentDirectory string }
+// nodeLocation is the host of a node, the parent of its data directory, and its disk's mount point if it has one.
+type nodeLocation struct{ host, parentDirectory, mountPoint string }
 
 func validateDisks(mountPoints []string) error {
 	if len(mountPoints) > maxInitNodesPerHost {
@@ -31,13 +31,13 @@ func validateDisks(mountPoints []string) error {
 func (o *initOptions) listNodeLocations(hosts []string) (locations []nodeLocation) {
 	if len(o.diskMountPoints) == 0 {
 		for _, host := range slices.Repeat(hosts, o.nodesPerHost) {
-			locations = append(locations, nodeLocation{host, o.dataDirectory})
+			locations = append(locations, nodeLocation{host, o.dataDirectory, ""})
 		}
 		return locations
 	}
 	for _, host := range hosts {
 		for _, mountPoint := range o.diskMountPoints {
-			locations = append(locations, nodeLocation{host, mountPoint})
+			locations = append(locations, nodeLocation{host, mountPoint, filepath.Clean(mountPoint)})
 		}
 	}
 	return locations

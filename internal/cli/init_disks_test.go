@@ -28,9 +28,9 @@ func TestInitCreatesNodeForEachDisk(t *testing.T) {
 		t.Fatalf("cluster=%v err=%v, expected 32 nodes", cluster, err)
 	}
 	for index, node := range cluster.Nodes[:16] {
-		actual := node.DataDirectory + " " + cluster.GetFailureDomain(node)
-		if expected := fmt.Sprintf("/mnt/disk%d/east-%d 127.0.0.%d", index%8+1, index+1, index/8+1); actual != expected {
-			t.Errorf("node %s has the directory and failure domain %q, expected %q", node.Name, actual, expected)
+		actual := node.MountPoint + " " + node.DataDirectory + " " + cluster.GetFailureDomain(node)
+		if expected := fmt.Sprintf("/mnt/disk%[1]d /mnt/disk%[1]d/east-%d 127.0.0.%d", index%8+1, index+1, index/8+1); actual != expected {
+			t.Errorf("node %s has the mount point, directory and failure domain %q, expected %q", node.Name, actual, expected)
 		}
 	}
 }

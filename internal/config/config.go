@@ -49,6 +49,8 @@ type Node struct {
 	// ListenHost replaces the host of each address when listening, for example 0.0.0.0.
 	ListenHost    string `yaml:"listen_host,omitempty"`
 	DataDirectory string `yaml:"data_directory"`
+	// MountPoint is where the node's disk is mounted, or empty. Only `epochvol setup` reads it.
+	MountPoint string `yaml:"mount_point,omitempty"`
 	// Capacity bounds the disk space of the node's store.
 	Capacity ByteSize `yaml:"capacity"`
 	// IndexMemory bounds the memory of the store's index. If it is nil, it follows the machine's memory.

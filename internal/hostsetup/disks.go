@@ -29,8 +29,26 @@ func inspectFilesystem(path string) (filesystem, error) {
 	return filesystem{deviceID: status.Dev, sizeBytes: usage.Blocks * uint64(usage.Bsize)}, nil
 }
 
-// checkDisks detects a disk that is not mounted. If the nodes have different parent directories, as
-// `init --disks` writes them, then each parent needs a filesystem of its own, other than the root's.
+// checkMountPoint requires that a disk is mounted at the node's mount_point, and holds its data directory.
+func checkMountPoint(node Unit, found filesystem, inspect func(path string) (filesystem, error)) error {
+	if node.mountPoint == "" {
+		return nil
+	}
+	disk, diskErr := inspect(node.mountPoint)
+	parent, parentErr := inspect(filepath.Dir(filepath.Clean(node.mountPoint)))
+	switch err := errors.Join(diskErr, parentErr); {
+	case err != nil:
+		return err
+	case disk.deviceID == parent.deviceID && filepath.Clean(node.mountPoint) != "/":
+		return fmt.Errorf("mount_point %s of node %s is on the same filesystem as its parent: mount its disk", node.mountPoint, node.Identity.Name)
+	case disk.deviceID != found.deviceID:
+		return fmt.Errorf("data_directory %s of node %s is not on the disk of its mount_point %s", node.DataDirectory, node.Identity.Name, node.mountPoint)
+	}
+	return nil
+}
+
+// checkDisks detects a disk that is not mounted. If the nodes have different parent directories,
+// then each parent needs a filesystem of its own, other than the root's, even without a mount_point.
 // In any case, a filesystem must be as large as the capacities of its nodes.
 func checkDisks(units []Unit, inspect func(path string) (filesystem, error)) error {
 	nodes := slices.DeleteFunc(slices.Clone(units), func(unit Unit) bool { return unit.capacityBytes == 0 })
@@ -61,6 +79,8 @@ func checkDisks(units []Unit, inspect func(path string) (filesystem, error)) err
 			failures = append(failures, fmt.Errorf(
 				"the filesystem of %s has %s, and its nodes need %s: mount its disk, or lower capacity",
 				node.DataDirectory, humanize.IBytes(found.sizeBytes), humanize.IBytes(capacityBytes)))
+		default:
+			failures = append(failures, checkMountPoint(node, found, inspect))
 		}
 	}
 	return errors.Join(failures...)

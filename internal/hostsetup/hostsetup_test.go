@@ -111,6 +111,35 @@ func TestUnmountedDiskIsRefused(t *testing.T) {
 	}
 }
 
+func TestUnmountedMountPointIsRefused(t *testing.T) {
+	mounts := map[string]filesystem{"/": {1, 100 << 30}, "/mnt": {2, 100 << 30}, "/mnt/a": {3, 100 << 30}}
+	inspect := func(path string) (filesystem, error) {
+		for mounts[path].deviceID == 0 {
+			path = filepath.Dir(path)
+		}
+		return mounts[path], nil
+	}
+	for _, test := range []struct{ mountPoint, directory, expectedError string }{
+		{"/mnt/a", "/mnt/a/1", ""},
+		{"/mnt/a/", "/mnt/a/x/1", ""},
+		{"/", "/srv/1", ""},
+		{"/srv/disk", "/srv/disk/1", "mount its disk"},
+		{"/mnt/b", "/mnt/b/1", "mount its disk"},
+		{"/mnt/a", "/mnt/b/1", "is not on the disk"},
+	} {
+		cluster := createCluster(test.directory)
+		cluster.Nodes[1].MountPoint = test.mountPoint
+		units, err := planUnits(cluster, "a.example", nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = checkDisks(units, inspect)
+		if (err == nil) != (test.expectedError == "") || !strings.Contains(fmt.Sprint(err), test.expectedError) {
+			t.Errorf("%+v: the error is %v", test, err)
+		}
+	}
+}
+
 func TestDiskAtAnotherMountPointIsRefused(t *testing.T) {
 	for _, test := range []struct{ configured, existing, expectedError string }{
 		{"a/1 b/2", "", ""},

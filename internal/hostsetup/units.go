@@ -16,6 +16,8 @@ import (
 type Unit struct {
 	Identity      security.Identity
 	DataDirectory string
+	// mountPoint is empty unless the configuration names the node's disk.
+	mountPoint string
 	// capacityBytes is 0 for a controller.
 	capacityBytes uint64
 	// cpus is empty if the process may use every CPU.
@@ -52,7 +54,7 @@ func planUnits(cluster *config.Cluster, host string, cores []core) ([]Unit, erro
 		node := nodes[index]
 		units = append(units, Unit{
 			Identity: security.GetNodeIdentity(node.Name), DataDirectory: node.DataDirectory,
-			capacityBytes: uint64(node.Capacity), cpus: cpus,
+			mountPoint: node.MountPoint, capacityBytes: uint64(node.Capacity), cpus: cpus,
 		})
 	}
 	if len(units) == 0 {

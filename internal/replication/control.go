@@ -150,7 +150,7 @@ func (e *Engine) applyAssignment(assignment *wire.Assignment, formatVersion uint
 	}
 	if len(assignment.Nodes) > 0 {
 		e.applyDirectory(assignment.Nodes)
-		e.saveDirectory(assignment.Nodes)
+		e.saveDirectory(assignment.QuorumId, assignment.Nodes)
 	}
 	isNamed := make(map[store.GroupID]bool, len(assignment.Groups))
 	for _, record := range sortClonesFirst(assignment.Groups) {

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -74,9 +75,21 @@ func (e *Engine) deleteTombstonePages() {
 	}
 }
 
-// saveDirectory stores the names of the registered and of the draining nodes, if they have changed.
-func (e *Engine) saveDirectory(nodes []*wire.NodeRecord) {
-	directory := &wire.NodeDirectory{}
+// maxRemovedNodeCount bounds the stored directory. A rebuild takes an earlier removed node for an absent one.
+const maxRemovedNodeCount = 64
+
+// saveDirectory stores the names of the registered, the draining and the removed nodes, if they have changed.
+func (e *Engine) saveDirectory(quorumID uint64, nodes []*wire.NodeRecord) {
+	directory, previous := &wire.NodeDirectory{QuorumId: quorumID}, &wire.NodeDirectory{}
+	stored := e.store.GetReplica(directoryKey).Metadata
+	// A rebuilt quorum can omit a node that was never removed.
+	if err := proto.Unmarshal(stored, previous); err == nil && previous.QuorumId == quorumID {
+		removed := slices.DeleteFunc(append(previous.RemovedNodeNames, previous.NodeNames...), func(name string) bool {
+			_, isListed := slices.BinarySearchFunc(nodes, name, func(node *wire.NodeRecord, name string) int { return cmp.Compare(node.Name, name) })
+			return isListed
+		})
+		directory.RemovedNodeNames = removed[max(0, len(removed)-maxRemovedNodeCount):]
+	}
 	for _, node := range nodes {
 		if node.StoreId == 0 {
 			continue
@@ -86,7 +99,7 @@ func (e *Engine) saveDirectory(nodes []*wire.NodeRecord) {
 			directory.DrainingNodeNames = append(directory.DrainingNodeNames, node.Name)
 		}
 	}
-	if encoded := wire.MarshalMessage(directory); !bytes.Equal(encoded, e.store.GetReplica(directoryKey).Metadata) {
+	if encoded := wire.MarshalMessage(directory); !bytes.Equal(encoded, stored) {
 		e.store.SetMetadata(directoryKey, encoded)
 	}
 }

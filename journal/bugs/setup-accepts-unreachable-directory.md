@@ -9,3 +9,5 @@
 **Fix.** Before any change, it tests the deepest existing parent as the user `epochvol`. The parents that it creates get mode 0755.
 
 **Test.** `TestSetupSucceedsOnlyIfServiceUserCanWriteDataDirectory`.
+
+**Cost.** One `test` process for each parent directory, at `setup` only.

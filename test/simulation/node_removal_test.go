@@ -131,3 +131,21 @@ func TestRemovedOwnerStaysFenced(t *testing.T) {
 		})
 	}
 }
+
+// The configuration still lists a removed node in each of two regions. Every member answers.
+func TestRebuildIgnoresRemovedNodesOfConfiguration(t *testing.T) {
+	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
+		removed := []*node{c.findOtherNodeInRegion(c.standby), c.findOtherNodeInRegion(c.witness)}
+		for _, n := range removed {
+			c.drainAndRemoveNode(n)
+			c.stopNode(n)
+		}
+		c.loseQuorum()
+		err := c.pollCheck(30*time.Second, func() error {
+			request := &epochvolv1.RebuildQuorumRequest{RequestId: 1}
+			_, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).RebuildQuorum, request)
+			return err
+		})
+		c.requireSuccess(err)
+	})
+}

@@ -3383,7 +3383,7 @@ type Node struct {
 	// Empty, or what is wrong with the node: "silent", "disk_hung", "files_missing", "disk_slow",
 	// "network_slow", "cpu_starved" or "crash_loop".
 	HealthCause string `protobuf:"bytes,15,opt,name=health_cause,json=healthCause,proto3" json:"health_cause,omitempty"`
-	// A mirror shares its owner's failure domain only in a region that has no other.
+	// A mirror shares its owner's failure domain only while no other domain of its region has an available node.
 	FailureDomain string `protobuf:"bytes,16,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	// The node's standbys take no more data, and its volumes refuse writes or soon will.
 	IsFull bool `protobuf:"varint,17,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`

@@ -33,6 +33,29 @@ func discardRemovedNodeReplicas(dumps []Dump, newest *wire.DumpResult) {
 	}
 }
 
+// omitRemovedNodes returns nodes without the silent ones that the lost quorum had removed, and a warning for each of those.
+func omitRemovedNodes(nodes []*wire.NodeRecord, dumps []Dump, newest *wire.DumpResult) (members []*wire.NodeRecord, warnings []string) {
+	isRemoved := map[string]bool{}
+	for _, dump := range dumps {
+		if dump.Directory.GetQuorumId() == newest.GetDirectory().GetQuorumId() {
+			for _, name := range dump.Directory.GetRemovedNodeNames() {
+				isRemoved[name] = !slices.Contains(newest.GetDirectory().GetNodeNames(), name)
+			}
+		}
+	}
+	for _, dump := range dumps {
+		delete(isRemoved, dump.Node.NodeName)
+	}
+	for _, n := range nodes {
+		if isRemoved[n.Name] {
+			warnings = append(warnings, fmt.Sprintf("node %s had been removed, and the configuration has added it again: run `epochvol node remove %[1]s`", n.Name))
+		} else {
+			members = append(members, n)
+		}
+	}
+	return members, warnings
+}
+
 // listTombstones returns the sorted IDs of the groups for which any node has a tombstone,
 // unless a rebuild has restored the group: a later quorum than that node's lists it, or a node has
 // adopted it after its tombstone. Format version 2 kept the tombstone then.

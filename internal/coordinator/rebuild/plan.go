@@ -42,7 +42,8 @@ func NewPlan(cluster *wire.ClusterRecord, nodes []*wire.NodeRecord, dumps []Dump
 	newest := findNewestDirectory(cluster, dumps)
 	discardRemovedNodeReplicas(dumps, newest)
 	discardDeletedGroups(dumps)
-	warnings := relistGroups(dumps)
+	members, warnings := omitRemovedNodes(nodes, dumps, newest)
+	warnings = append(warnings, relistGroups(dumps)...)
 	plan := deriveRecords(nodes, dumps, cluster.QuorumId)
 	plan.deriveRegionStates(newest.GetNode(), dumps)
 	unknownNodes := plan.listUnknownNodes(newest.GetDirectory())
@@ -50,7 +51,7 @@ func NewPlan(cluster *wire.ClusterRecord, nodes []*wire.NodeRecord, dumps []Dump
 		warnings = append(warnings, fmt.Sprintf("node %s is not in the configuration, so its records were not read", name))
 	}
 	plan.Warnings = slices.Concat(warnings, plan.Warnings)
-	plan.Obstacles = listObstacles(cluster, nodes, dumps, unknownNodes)
+	plan.Obstacles = listObstacles(cluster, members, dumps, unknownNodes)
 	plan.QuorumGeneration = cluster.QuorumGeneration + 1
 	for _, dump := range dumps {
 		plan.QuorumGeneration = max(plan.QuorumGeneration, dump.Node.QuorumGeneration+1)
