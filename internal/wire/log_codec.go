@@ -66,7 +66,8 @@ func (s *FollowerSpace) appendIntegers(buffer []byte) []byte {
 	buffer = appendInteger(buffer, 6, s.UsableBytes)
 	buffer = appendInteger(buffer, 7, s.LiveBytes)
 	buffer = appendInteger(buffer, 8, protowire.EncodeBool(s.HasSeveralTenants))
-	return appendInteger(buffer, 10, s.OverwriteBytes)
+	buffer = appendInteger(buffer, 10, s.OverwriteBytes)
+	return appendInteger(buffer, 500, s.WitnessOverwriteBytes)
 }
 
 func appendInteger(buffer []byte, number protowire.Number, value uint64) []byte {
@@ -182,6 +183,7 @@ func (s *FollowerSpace) decodeIntegers(data []byte) bool {
 	s.IsEvicting, s.BeyondLimitBytes = r.readInteger(4) != 0, r.readInteger(5)
 	s.UsableBytes, s.LiveBytes = r.readInteger(6), r.readInteger(7)
 	s.HasSeveralTenants, s.OverwriteBytes = r.readInteger(8) != 0, r.readInteger(10)
+	s.WitnessOverwriteBytes = r.readInteger(500)
 	return r.isAtEnd()
 }
 
