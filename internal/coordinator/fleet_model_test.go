@@ -241,6 +241,7 @@ func (m *fleetModel) callNode(record *wire.NodeRecord, request *wire.NodeRequest
 		for index, id := range request.GetVerify().GetGroupIds() {
 			mirror := m.coordinator.groups[id].record.FindCountedFollower(wire.Role_ROLE_MIRROR)
 			response.Results[index].MirrorNode = mirror.GetMember().GetNode()
+			response.Results[index].LearnerNode = new(findNextMirror(m.coordinator.groups[id].record).GetMember().GetNode())
 		}
 		for range request.GetArchive().GetQueries() {
 			response.Archives = append(response.Archives, &wire.ArchivePage{IsReady: true})

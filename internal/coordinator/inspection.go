@@ -53,7 +53,8 @@ func (c *Coordinator) planInspections(g *group, plan *inspectionPlan, now time.D
 	}
 	if standby == nil || c.regions[standby.Member.Region].isActive() || c.isStandbyVerified(g, standby) {
 		status := c.getStatus(g, now)
-		isDue := hasUnverifiedCopy(status, g.record) || c.isWitnessComparisonDue(g.record, status)
+		isDue := hasUnverifiedCopy(status, g.record) || c.isWitnessComparisonDue(g.record, status) ||
+			status.GetIsLearnerReady() && g.needsNextMirrorComparison() && g.nextMirror.verification == nil
 		if isIdle && isDue && c.planVerification(g, plan, now) {
 			return
 		}
@@ -144,8 +145,11 @@ func (c *Coordinator) verifyStandbys(task *eventloop.Task, owner *node, groups [
 		record := g.record
 		witness := record.FindFullWitness()
 		witnessVerification := c.describeVerification(witness)
+		learner := findNextMirror(record)
+		learnerVerification := c.describeVerification(learner)
 		applyResults = append(applyResults, func(result *wire.GroupResult) {
 			g.verifiedEpoch = record.Epoch
+			g.noteNextMirrorComparison(learner, learnerVerification, result)
 			scope := comparisonScope{
 				epoch: record.Epoch, version: record.Version,
 				hasStandby: !result.IsStandbyOmitted, hasMirror: result.MirrorNode != "", hasWitness: result.WitnessNode != "",
@@ -203,7 +207,7 @@ func isVerificationValid(actual, required *wire.VerifiedStandby) bool {
 // planVerifiedStandby stores the verifications that still count, so that no election repeats them.
 func (c *Coordinator) planVerifiedStandby(g *group, edit *recordEdit) {
 	if g.verifiedEpoch != edit.record.Epoch { // The blocks of the present owner may differ.
-		g.verifiedStandby, g.verifiedMirror, g.verifiedWitness = nil, nil, nil
+		g.verifiedStandby, g.verifiedMirror, g.verifiedWitness, g.nextMirror.verification = nil, nil, nil, nil
 	}
 	standby := edit.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
 	if isVerificationValid(g.verifiedStandby, c.describeVerification(standby)) && !proto.Equal(edit.record.VerifiedStandby, g.verifiedStandby) {

@@ -119,7 +119,8 @@ func (c *Coordinator) findReadyMove(g *group, now time.Duration) *move {
 		return nil // The commit of the fence would abort a move that has sealed the owner.
 	}
 	// A handover needs no fetch from another region, and the recorded move follows it.
-	if handover := c.findHandover(g, now); !c.isReadyToMove(g, now) || handover != nil && handover.purpose == purposeShutdown {
+	isReady := c.isReadyToMove(g, now) && !g.nextMirror.delaysMove
+	if handover := c.findHandover(g, now); !isReady || handover != nil && handover.purpose == purposeShutdown {
 		return handover
 	}
 	standby := c.findStore(g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).Member)

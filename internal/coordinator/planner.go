@@ -25,6 +25,8 @@ type planPass struct {
 	departures           map[uint64]string
 	hotGroups            map[uint64]bool
 	pendingReplicaCounts map[*region]int
+	// nextMirrorCount is nil until takeNextMirrorShare has counted.
+	nextMirrorCount *int
 }
 
 func (c *Coordinator) runPlanner(task *eventloop.Task) {
@@ -135,7 +137,7 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 		if !status.IsServing {
 			g.blockedReason = c.describeLeaseWait(g.record)
 		}
-		if next := c.planSlowMirror(g.record); next != nil {
+		if next := c.planSlowMirror(g.record, placement); next != nil {
 			changed, transactions = append(changed, g), append(transactions, createGroupPut(next))
 			continue
 		}
@@ -222,7 +224,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, pass *planP
 	c.reconcileFollowers(g, status, &edit, p)
 	c.planSuccessorContact(g, &edit, p)
 
-	// The remaining steps update other fields, and change no follower.
+	// The remaining steps update other fields. Only planNextMirror changes a follower, of an otherwise unchanged record.
 	c.planTarget(&edit, c.nodes[g.record.Owner.Node])
 	planHomeRegion(&edit)
 	planLastAsyncSequences(&edit, status)
@@ -234,6 +236,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, pass *planP
 	c.planRemotePrefix(g.record, status, &edit)
 	c.planUnprovenRestarts(g, &edit, p.now)
 	c.planVerifiedStandby(g, &edit)
+	c.planNextMirror(g, status, &edit, pass, p)
 	c.planPreferredOwner(&edit, pass.hotGroups[g.record.Id])
 	planSnapshots(&edit, status, g.floor)
 	c.planClone(g, status, &edit, p)

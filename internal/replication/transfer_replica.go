@@ -142,6 +142,11 @@ func (r transferReplica) PlanVerification(task *eventloop.Task, coversAllCopies 
 	if coversAllCopies && o.mirror.isCurrent(now) && o.mirror.isFlowing() && o.mirror.isMirrorComplete {
 		plan.Followers, plan.MirrorNode = append(plan.Followers, transferFollower{o.mirror}), o.mirror.peer.name
 	}
+	// A learner at the destination of a move becomes the mirror there.
+	isMoving := r.metadata.Record.TargetRegion != ""
+	if s := o.findCopyingLearner(); coversAllCopies && isMoving && s.isCurrent(now) && s.hasCopy() && s.isFlowing() {
+		plan.Followers, plan.LearnerNode = append(plan.Followers, transferFollower{s}), s.peer.name
+	}
 	return plan
 }
 

@@ -13,10 +13,10 @@
 | 2 | 5.21 s | From 3.28 s | From 5.26 s |
 | 3 | 5.57 s | 3.28 to 5.78 s | 5.53 to 5.78 s |
 
-**What remains.** An owner that crashes after its acknowledgement leaves no synchronized mirror until the replacement is synchronized. That took at most 0.5 s with a third node. With two nodes it lasts as long as the verdict.
+**What remains.** An owner that crashes after its acknowledgement leaves no synchronized mirror until the replacement is synchronized. That took at most 0.5 s with a third node. [With two nodes](owner-crash-after-slow-mirror.md) it can last as long as the verdict.
 
 **Rejected on paper.** A shorter limit on the age of the status only narrows the interval. Waiting for the next report of all groups adds up to 1 s to each retirement.
 
-**Not tried.** Counting the slow mirror until a replacement has caught up would shorten the remaining interval. In a region of two nodes, commits would then keep waiting for the slow node.
+**Not tried.** Counting the slow mirror until a replacement has caught up would shorten the remaining interval.
 
 **Test.** `TestSlowMirrorIsPromotedIfOwnerCrashesBeforeVerdict` fails without the fix in 6 of its 8 cases with seed 0.

@@ -3392,8 +3392,8 @@
   test: TestAbsentStandbyDoesNotBlockFailoverToFullWitness
   edits:
     - file: internal/coordinator/reconciler/remote.go
-      old: "blocksWitness := "
-      new: "blocksWitness := false && "
+      old: " || p.hasCompleteWitness() ||"
+      new: " ||"
 - name: witness-copy-dropped-early
   rule: A replaced witness keeps its copy until its successor is complete
   test: TestDrainKeepsWitnessCopyUntilItsSuccessorIsComplete

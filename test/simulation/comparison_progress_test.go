@@ -47,6 +47,8 @@ func checkDrainToReturnedMirror(t *testing.T, stopStandby func(*scenario)) {
 		c.waitUntilEpoch(2)
 		c.waitUntilRepaired()
 		c.network.isCallLost = func(_ *node, request *wire.NodeRequest) bool { return request.GetVerify() != nil }
+		c.pauseProcess(mirror.instance.process, 6*time.Second) // The move would wait for an available mirror's comparison.
+		c.task.SleepFor(time.Second)
 		c.switchOverToRegion(east)
 		c.waitUntilMirrorComplete()
 		stopStandby(c)

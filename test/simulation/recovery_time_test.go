@@ -134,7 +134,11 @@ func TestNewLeaderKeepsANodeThatOtherRegionsHeardRecently(t *testing.T) {
 		c.standby.killProcess()
 		c.beginOutage(c.standby, 8*time.Second)
 		c.electLeader(0)
-		if c.task.SleepFor(7 * time.Second); c.findFollower(wire.Role_ROLE_STANDBY) != c.standby {
+		c.task.SleepFor(7 * time.Second)
+		if incidents := c.listIncidents(); len(incidents) > 0 {
+			c.reportFailure("the incidents are %v, expected no loss of node %s", incidents, c.standby.name)
+		}
+		if c.task.SleepFor(5 * time.Second); c.group.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetNode() != c.standby.name {
 			c.reportFailure("the record is %s, expected the standby %s", describeRecord(c.group.record), c.standby.name)
 		}
 	})

@@ -65,6 +65,12 @@ func (c *scenario) requireCause(n *node, cause health.Cause) {
 	}
 }
 
+// waitUntilUsedAgain returns once slow has lost its verdict, and the volume has a complete mirror on a ready node.
+func (c *scenario) waitUntilUsedAgain(slow *node) {
+	c.waitUntil(c.task, recoveryTimeout, slow.instance.engine.CheckReadiness)
+	c.requireSuccess(c.waitUntilMirrorComplete().instance.engine.CheckReadiness())
+}
+
 func TestSlowNodeIsRelievedAndUsedAgain(t *testing.T) {
 	t.Parallel()
 	for cause, inject := range slowFaults {
@@ -84,12 +90,16 @@ func TestSlowNodeIsRelievedAndUsedAgain(t *testing.T) {
 					c.requireCause(slow, cause)
 					record := c.group.record
 					state := record.FindFollower(slow.name).GetState()
-					if state != wire.FollowerState_FOLLOWER_STATE_RETIRED || record.Owner.Region != record.HomeRegion ||
+					expected := wire.FollowerState_FOLLOWER_STATE_RETIRED
+					if cause == health.DiskSlow { // It delays no commit, and the region has no other node.
+						expected = wire.FollowerState_FOLLOWER_STATE_COUNTED
+					}
+					if state != expected || record.Owner.Region != record.HomeRegion ||
 						record.Volumes[0].Generation != 1 || slow.instance.getReplica(c.group).Ranges[0].End == 0 {
-						c.reportFailure("node %s is not an uncounted replica with its data: %v", slow.name, record)
+						c.reportFailure("node %s is not a %s replica with its data: %v", slow.name, expected, record)
 					}
 					c.endAllFaults()
-					c.requireSuccess(c.waitUntilMirrorComplete().instance.engine.CheckReadiness())
+					c.waitUntilUsedAgain(slow)
 				})
 			})
 		}
@@ -113,7 +123,7 @@ func TestRateLimitedDiskStaysSlowWhileIdle(t *testing.T) {
 			}
 		}
 		slow.instance.diskLimiter = nil
-		c.requireSuccess(c.waitUntilMirrorComplete().instance.engine.CheckReadiness())
+		c.waitUntilUsedAgain(slow)
 	})
 }
 

@@ -1,16 +1,11 @@
 package simulation
 
 import (
-	"errors"
 	"fmt"
-	"testing"
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/coordinator"
-	"github.com/epochvol/epochvol/internal/coordinator/health"
-	"github.com/epochvol/epochvol/internal/nbd"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 const (
@@ -57,43 +52,4 @@ func (c *scenario) failOverFromOwnerRegion() {
 
 func (c *scenario) requestFailback() {
 	requireCommand(c, (*coordinator.Coordinator).MoveVolumes, &epochvolv1.MoveVolumesRequest{FailbackRegion: regionNames[east]})
-}
-
-// The region has two nodes, so no other node can replace the slow mirror.
-func TestVolumeSurvivesOwnerCrashAfterSlowMirror(t *testing.T) {
-	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
-		c.preemptionPercent = 0
-		mirror := c.waitUntilMirrorComplete()
-		slowFaults[health.DiskSlow](c, mirror)
-		c.requireCause(mirror, health.DiskSlow)
-		c.endAllFaults()
-		c.task.SleepFor(2 * time.Second)
-		c.requireProtection("protected")
-		knownissue.ExpectFailure(t, "An owner's crash blocks a volume whose only mirror was slow",
-			c.checkOwnerCrash(promisedRecoveryTime), `no synchronized mirror holds its last writes`)
-	})
-}
-
-// Each backfill of the missed writes takes some seconds.
-func TestMirrorTakesOverJustAfterFailback(t *testing.T) {
-	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
-		c.backfillRate = 128 << 10
-		c.selectLargeVolume(0)
-		c.failOverAndWrite()
-		c.requireSuccess(c.awaitOperation(c.task, c.submitRequest(c.connection, nbd.Request{Command: nbd.CommandWrite, Length: 1 << 20})))
-		c.repairCluster()
-		c.task.SleepFor(5 * time.Second)
-		c.requestFailback()
-		c.waitUntilTrue("east serves the volume", func() bool {
-			volume := c.getListedVolume()
-			return volume.GetIsServing() && volume.Region == regionNames[east]
-		})
-		err := c.checkOwnerCrash(promisedTakeoverTime)
-		c.requireSuccess(c.checkWritableWithin(promisedRecoveryTime))
-		if region := c.group.record.Owner.Region; region != regionNames[east] {
-			err = errors.Join(err, fmt.Errorf("the volume has moved to %s", region))
-		}
-		knownissue.ExpectFailure(t, "An owner's crash just after a failback moves the volume out of its region", err,
-			`(?s)not served.*has moved to north`)
-	})
 }

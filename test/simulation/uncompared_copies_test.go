@@ -26,9 +26,38 @@ func (c *scenario) failBackWithDivergentMirror() (mirror *node) {
 	c.waitUntilRepaired()
 	c.eraseData(mirror)
 	c.blockComparisons()
+	c.pauseProcess(mirror.instance.process, 6*time.Second) // The move would wait for an available mirror's comparison.
+	c.task.SleepFor(time.Second)
 	c.requireSuccess(c.moveVolumes(c.task, &epochvolv1.MoveVolumesRequest{Names: []string{"first"}, TargetRegion: regionNames[east]}))
 	c.waitUntilEpoch(3)
+	c.waitUntilTrue("the former mirror has its role again", func() bool {
+		return c.group.record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember().GetNode() == mirror.name
+	})
+	if !slices.Contains(c.group.record.UnverifiedNodes, mirror.name) {
+		c.reportFailure("the scenario needs an uncompared mirror: %s", describeRecord(c.group.record))
+	}
 	return mirror
+}
+
+func TestFailbackRepairsADivergentMirrorBeforeTheMove(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		mirror := c.waitUntilMirrorComplete()
+		c.task.SleepFor(time.Second)
+		c.cutRegionPower(east, 15*time.Second)
+		c.waitUntilEpoch(2)
+		c.waitUntilRepaired()
+		c.eraseData(mirror)
+		c.callFaultPercent = 0
+		c.requestFailback()
+		c.waitUntilEpoch(3)
+		if count := c.standby.instance.engine.GetMetrics().DigestMismatchCount; count != 1 {
+			c.reportFailure("digestMismatchCount=%d before the move, expected 1", count)
+		}
+		c.task.SleepFor(500 * time.Millisecond)
+		c.requireSuccess(c.checkOwnerCrash(promisedTakeoverTime))
+		c.connectToOwner()
+		c.requireAnswer(c.connection)
+	})
 }
 
 // requireCorrectCopies reads the volume, and compares its copies once the cluster is repaired.

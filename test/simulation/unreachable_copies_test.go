@@ -16,6 +16,7 @@ func (c *scenario) loseEveryFullCopy(isReplaced bool) {
 		c.drainNode(c.standby)
 	}
 	c.stopNode(c.standby)
+	c.task.SleepFor(c.timeouts.NodeTimeout)
 	c.waitUntilTrue("the standby is retired", func() bool {
 		return c.group.record.FindFollower(c.standby.name).GetState() == wire.FollowerState_FOLLOWER_STATE_RETIRED
 	})

@@ -73,6 +73,8 @@ func (b *Batch) sumWork(n *candidate, countsReturns bool) float64 {
 func (b *Batch) findNextOwner(g *group, countsReturns bool) string {
 	record := g.record
 	switch {
+	case record.TargetRegion != "" && countsReturns:
+		return "" // It is about to leave the region.
 	case record.PreferredOwner != "" && (record.IsPreferredForLoad || countsReturns):
 		return record.PreferredOwner
 	case b.fleet.hotNodes.selected[record.Id]:

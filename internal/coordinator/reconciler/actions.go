@@ -74,6 +74,9 @@ func listMembers(target Target, replicas replicaset.Set) []member {
 			learners = append(learners, member{*slot.Replacement, replicaset.Learner})
 		}
 	}
+	if target.NextMirror != nil {
+		learners = append(learners, member{*target.NextMirror, replicaset.Learner})
+	}
 	return append(counted, learners...)
 }
 

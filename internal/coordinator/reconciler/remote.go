@@ -101,16 +101,15 @@ func (p *planner) hasReturned(suspended *replicaset.Replica) bool {
 	return node.isUp() && node.RegionState != RegionFailed
 }
 
-// isBlockingPromotion reports whether standby is absent while the mirror or the witness could be
-// promoted. Without the owner, a recovery must seal every counted remote follower, so such a
-// standby is suspended.
+// isBlockingPromotion reports whether standby is absent, and a recovery could do without its copy.
+// Without the owner, a recovery must seal every counted remote follower, so such a standby is suspended.
 func (p *planner) isBlockingPromotion(standby *replicaset.Replica) bool {
 	node := p.cluster.GetNode(standby.Node)
 	mirror := p.Replicas.FindByRole(replicaset.Mirror, replicaset.Counted)
-	blocksMirror := mirror.GetProgress().IsComplete && (node.RegionState == RegionFailed || node.isTimedOut())
-	blocksWitness := p.hasCompleteWitness() && (node.RegionState == RegionFailed || node.isSilent()) ||
-		p.isOnlyRemoteRegion(node.Region) && node.isSilent()
-	if !blocksMirror && !blocksWitness || p.needsRebuild(node) {
+	hasAlternative := mirror.GetProgress().IsComplete || p.hasCompleteWitness() ||
+		p.isOnlyRemoteRegion(node.Region) && node.RegionState != RegionFailed
+	isAbsent := node.RegionState == RegionFailed || node.isSilent() || node.isTimedOut()
+	if !isAbsent || !hasAlternative || p.needsRebuild(node) {
 		return false
 	}
 	return p.IsServing && p.HasLowLag && p.getCountedNode(replicaset.Witness).isUp()

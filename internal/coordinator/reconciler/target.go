@@ -38,6 +38,8 @@ type Shortage struct {
 // A replica that it does not name is to be removed.
 type Target struct {
 	Slots []Slot
+	// NextMirror, unless it is nil, stays a learner until a planned move makes it the mirror.
+	NextMirror *replicaset.Assignment
 	// SuspendedNode has a standby that is not to be counted until it returns, or is empty.
 	SuspendedNode string
 	// RetainedNodes have replicas without a slot, whose data may save a later copy.
@@ -65,6 +67,7 @@ func ComputeTarget(group *Group, cluster ClusterView) Target {
 	mirror := p.computeMirrorSlot()
 	return Target{
 		Slots:          []Slot{remote.standby, remote.witness, remote.spare, mirror},
+		NextMirror:     p.findNextMirror(remote),
 		SuspendedNode:  remote.getSuspendedNode(),
 		RetainedNodes:  append(p.listReusableMirrors(mirror), p.listReusableWitnessCopies(remote)...),
 		BlockedReasons: p.blockedReasons,

@@ -53,7 +53,11 @@ func TestStandbyNodeTransitions(t *testing.T) {
 		{"cancelled drain", func(f *fixture) {
 			f.addReplica("west-2", replicaset.Standby, replicaset.Learner, replicaset.Full)
 		}, []string{"retire west-2", "remove west-2", "steady"}},
-		{"short absence", func(f *fixture) { f.stopNode("west-1", NodeDown) }, []string{"wait"}},
+		{"short absence", func(f *fixture) {
+			f.stopNode("west-1", NodeDown)
+			f.nodes["west-1"].Downtime = WitnessTimeout - 1
+		}, []string{"wait"}},
+		{"silence", func(f *fixture) { f.stopNode("west-1", NodeDown) }, []string{"suspend west-1", "retire west-1, floor", "wait"}},
 		{"timeout of an idle group", func(f *fixture) { f.stopNode("west-1", NodeTimedOut) }, []string{
 			"suspend west-1", "retire west-1, floor", "wait",
 		}},

@@ -134,11 +134,11 @@ type ReplicaReader interface {
 // VerificationPlan selects the state and the followers that an owner compares.
 type VerificationPlan struct {
 	Sequence store.Sequence
-	// Followers has the standby, the full witness and the mirror, each only if it is current.
+	// Followers has the standby, the full witness, the mirror and the next mirror, each only if it is current.
 	Followers        []Follower
 	IsStandbyOmitted bool
 	// Each is empty unless Followers has that follower.
-	WitnessNode, MirrorNode string
+	WitnessNode, MirrorNode, LearnerNode string
 }
 
 // Follower is an owner's stream to one follower.

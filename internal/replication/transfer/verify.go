@@ -50,7 +50,7 @@ func (m *Manager) verifyGroup(task *eventloop.Task, g *Group, request *wire.Veri
 
 	c := comparison{group: g, pin: pin, followers: plan.Followers, readsData: request.ReadsData}
 	if request.CoversAllCopies {
-		result.WitnessNode, result.MirrorNode = plan.WitnessNode, plan.MirrorNode
+		result.WitnessNode, result.MirrorNode, result.LearnerNode = plan.WitnessNode, plan.MirrorNode, &plan.LearnerNode
 		c.addSnapshots(request.VolumeId)
 	}
 	c.addState(nil, pin.Sequence, request.VolumeId)

@@ -1,0 +1,143 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/coordinator/health"
+	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/wire"
+	"github.com/epochvol/epochvol/test/knownissue"
+)
+
+// The property: if the reachable replicas prove that a takeover is safe, it happens within its promised time.
+
+// settlingTime is how long an owner gets to stop counting a follower that has just failed.
+const settlingTime = 6 * time.Second
+
+// takeoverCase is the state of a volume when its owner's node fails.
+type takeoverCase struct {
+	localCopyCount, remoteCopyCount uint32
+	isAwayFromHome                  bool
+	outage                          string
+}
+
+// outages are the faults that precede the owner's.
+var outages = map[string]func(*scenario){
+	"none":           func(*scenario) {},
+	"standby node":   func(c *scenario) { c.stopNode(c.findFollower(wire.Role_ROLE_STANDBY)) },
+	"witness node":   func(c *scenario) { c.stopNode(c.findFollower(wire.Role_ROLE_WITNESS)) },
+	"standby region": func(c *scenario) { c.cutRegionPower(c.findFollower(wire.Role_ROLE_STANDBY).region, untilEnd) },
+	"witness region": func(c *scenario) { c.cutRegionPower(c.findFollower(wire.Role_ROLE_WITNESS).region, untilEnd) },
+	"standby disk": func(c *scenario) {
+		c.incrementFor(&c.findFollower(wire.Role_ROLE_STANDBY).instance.diskStallCount, untilEnd)
+	},
+	"witness disk": func(c *scenario) {
+		c.incrementFor(&c.findFollower(wire.Role_ROLE_WITNESS).instance.diskStallCount, untilEnd)
+	},
+	"owner region": (*scenario).failOverFromOwnerRegion,
+}
+
+// getPromisedTime returns false if no reachable node has a full copy.
+func (k takeoverCase) getPromisedTime(nodeTimeout time.Duration) (promised time.Duration, isPromised bool) {
+	if k.outage == "owner region" || k.localCopyCount == 2 {
+		return promisedTakeoverTime, true
+	}
+	isStandbyLost := k.outage == "standby node" || k.outage == "standby region" || k.outage == "standby disk"
+	return nodeTimeout*10/9 + promisedTakeoverTime, k.remoteCopyCount == 2 || !isStandbyLost // A clock may be 10% slow.
+}
+
+func (k takeoverCase) checkTakeover(c *scenario) {
+	c.callFaultPercent = 0
+	c.updateVolume(&epochvolv1.UpdateVolumeRequest{LocalCopies: k.localCopyCount, RemoteCopies: k.remoteCopyCount})
+	if k.isAwayFromHome {
+		c.switchOverToRegion(north)
+	}
+	c.task.SleepFor(settlingTime)
+	c.waitUntilRepaired()
+	outages[k.outage](c)
+	c.task.SleepFor(settlingTime)
+	generation := c.group.record.Volumes[0].Generation
+	promised, isPromised := k.getPromisedTime(c.timeouts.NodeTimeout)
+	if err := c.checkOwnerCrash(promised); isPromised {
+		c.requireSuccess(err)
+	}
+	if actual := c.group.record.Volumes[0].Generation; actual != generation {
+		c.reportFailure("the takeover has changed the generation from %d to %d", generation, actual)
+	}
+}
+
+func TestProvenTakeoverIsTimely(t *testing.T) {
+	t.Parallel()
+	for outage := range outages {
+		for index := range uint32(8) {
+			k := takeoverCase{1 + index&1, 1 + index>>1&1, index>>2 == 1, outage}
+			name := fmt.Sprintf("%s/local=%d,remote=%d,away=%t", outage, k.localCopyCount, k.remoteCopyCount, k.isAwayFromHome)
+			t.Run(name, func(t *testing.T) { runScenario(t, 2, defaultRegionTimeout, k.checkTakeover) })
+		}
+	}
+}
+
+// The region has two nodes, so no other node can replace the slow mirror.
+func TestVolumeSurvivesOwnerCrashAfterSlowMirror(t *testing.T) {
+	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
+		c.preemptionPercent = 0
+		mirror := c.waitUntilMirrorComplete()
+		slowFaults[health.DiskSlow](c, mirror)
+		c.requireCause(mirror, health.DiskSlow)
+		c.endAllFaults()
+		c.task.SleepFor(2 * time.Second)
+		c.requireProtection("protected")
+		c.requireSuccess(c.checkOwnerCrash(promisedTakeoverTime))
+	})
+}
+
+// A mirror on such a node would delay each commit by up to a round trip between regions.
+func TestVolumeSurvivesOwnerCrashAfterDelayedMirror(t *testing.T) {
+	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
+		c.preemptionPercent = 0
+		mirror := c.waitUntilMirrorComplete()
+		slowFaults[health.NetworkSlow](c, mirror)
+		c.requireCause(mirror, health.NetworkSlow)
+		c.task.SleepFor(2 * time.Second)
+		knownissue.ExpectFailure(t, "An owner's crash blocks a volume whose only mirror has a slow network or CPU",
+			c.checkOwnerCrash(promisedRecoveryTime), `no synchronized mirror holds its last writes`)
+	})
+}
+
+// The slow owner hands the volume to the region's only other node, which then fails.
+func TestSlowFormerOwnerTakesOverAgain(t *testing.T) {
+	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
+		c.preemptionPercent, c.callFaultPercent = 0, 0
+		c.waitUntilMirrorComplete()
+		slowFaults[health.DiskSlow](c, c.owner)
+		c.requireCause(c.owner, health.DiskSlow)
+		c.waitUntilEpoch(2)
+		c.task.SleepFor(2 * time.Second)
+		c.requireSuccess(c.checkOwnerCrash(2 * promisedTakeoverTime))
+		c.requireSameGeneration()
+	})
+}
+
+// Each backfill of the missed writes takes some seconds.
+func TestMirrorTakesOverJustAfterFailback(t *testing.T) {
+	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
+		c.backfillRate = 128 << 10
+		c.selectLargeVolume(0)
+		c.failOverAndWrite()
+		c.requireSuccess(c.awaitOperation(c.task, c.submitRequest(c.connection, nbd.Request{Command: nbd.CommandWrite, Length: 1 << 20})))
+		c.repairCluster()
+		c.task.SleepFor(5 * time.Second)
+		c.requestFailback()
+		c.waitUntilTrue("east serves the volume", func() bool {
+			volume := c.getListedVolume()
+			return volume.GetIsServing() && volume.Region == regionNames[east]
+		})
+		c.requireSuccess(c.checkOwnerCrash(promisedTakeoverTime))
+		if region := c.group.record.Owner.Region; region != regionNames[east] {
+			c.reportFailure("the volume has moved to %s", region)
+		}
+	})
+}
