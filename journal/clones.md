@@ -59,7 +59,7 @@ Tests on real processes found these.
 - **The rules for an absent follower suit a pending clone.** They assume that the group serves meanwhile. A dead standby blocked a clone for `rebuild_delay`, and a witness behind a cut link until the link returned.
 - **A move that has begun continues.** It was cancelled unless another destination remained, and a mirror's learner took the only one in a region of three nodes. The simulation's copies ended before the next plan, so only real processes left a hundred clones on two nodes. The balancer had the same bug.
 
-A fill frees none of the source's replaced blocks before its end, because a pin covers a whole tree. A source that is overwritten whole during the fill therefore needs three times its size. A pin with a first block would free them as the cursor advances. That was not built.
+At first a fill freed none of the source's replaced blocks before its end, so a source that was overwritten whole needed three times its size. It [now frees them](bugs/fill-waits-for-its-own-end.md) as its cursor advances.
 
 ## Measurements
 

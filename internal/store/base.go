@@ -138,6 +138,7 @@ func (r *replica) applyBaseMutation(m *mutation, replicas map[GroupID]*replica) 
 	switch {
 	case m.kind == mutationAttachBase:
 		source := replicas[GroupID(m.argument)]
+		r.baseProgress = baseProgress{}
 		r.baseSources = append([]baseSource{{source.group, m.sequence}}, source.baseSources...)
 	case m.kind == mutationReleaseBase, m.kind == mutationDeleteReplica, r.ranges[0].End < BaseSequence:
 		r.baseSources = nil

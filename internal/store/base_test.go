@@ -80,6 +80,10 @@ func (h *baseHistory) attachClone(source GroupID, r *baseModelReplica) {
 	h.store.SetHorizon(source, pin)
 	requireNoError(h, h.store.AttachBase(group, source, pin, []VolumeID{1}))
 	clone := &baseModelReplica{content: r.pins[pin], pins: map[Sequence]volumeContent{}}
+	if h.random.IntN(3) == 0 { // As after the clone of a live volume, only the base needs the state.
+		delete(r.pins, pin)
+		h.store.SetPins(source, slices.Collect(maps.Keys(r.pins)))
+	}
 	for block := range clone.content {
 		clone.content[block].sequence = BaseSequence
 	}
@@ -95,6 +99,13 @@ func (h *baseHistory) copyBaseChunk(group GroupID, r *baseModelReplica) {
 	h.store.InsertVersions(group, versions)
 	if r.cursor = next; isDone {
 		h.store.ReleaseBase(group)
+		return
+	}
+	h.store.NoteBaseProgress(group, next)
+	for isDone = h.random.IntN(4) == 0; !isDone; {
+		isDone, err = h.store.FreeCopiedBase(group)
+		requireNoError(h, err)
+		isDone = isDone || h.random.IntN(4) == 0
 	}
 }
 

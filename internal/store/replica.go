@@ -40,6 +40,7 @@ type replica struct {
 	// resetPosition is the last mutation after which the tail does not continue the old index.
 	// indexPosition is the last mutation that a reader can see only through the index.
 	resetPosition, indexPosition Position
+	baseProgress                 baseProgress
 
 	// The following fields belong to the applied state.
 

@@ -46,6 +46,7 @@ func (s *Store) deleteTrees(r *replica, startIndex, endIndex int) {
 func (s *Store) updateRetentionPins(r *replica) {
 	oldPins := r.retentionPins
 	r.retentionPins = s.computeAppliedPins(r)
+	s.clearSharedPartialPins(r)
 	s.startDropSweep(r)
 	if !slices.ContainsFunc(oldPins, func(pin Sequence) bool { return index.FindNextPin(r.retentionPins, pin) != pin }) {
 		return

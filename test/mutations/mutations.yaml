@@ -1330,6 +1330,45 @@
     - file: internal/coordinator/reconciler/standby_region.go
       old: "if p.canWitnessReplacePausedCopy(t) {"
       new: "if false {"
+- name: base-frees-zeroed-runs
+  rule: A base keeps its source's zeroed runs behind the cursor of its copy
+  package: ./internal/store
+  test: TestBasesMatchModel
+  edits:
+    - file: internal/store/index/partial_pin.go
+      old: " || !version.HasData()"
+      new: ""
+- name: base-frees-ahead-of-copy
+  rule: A base frees its source's data only behind the cursor of its copy
+  package: ./internal/store
+  test: TestBasesMatchModel
+  edits:
+    - file: internal/store/index/partial_pin.go
+      old: " || version.Block >= partial.endBlock"
+      new: ""
+- name: base-frees-shared-pin
+  rule: A base frees no data that another base needs
+  package: ./internal/store
+  test: TestBasesMatchModel
+  edits:
+    - file: internal/store/base_release.go
+      old: " && !slices.Contains(pins[firstIndex+1:], layer.sequence)"
+      new: ""
+- name: base-frees-snapshot
+  rule: A base frees no data that its source's snapshot needs
+  package: ./internal/store
+  test: TestBasesMatchModel
+  edits:
+    - file: internal/store/base_release.go
+      old: "!slices.Contains(holder.computeRetentionPins(), layer.sequence)"
+      new: "holder != nil"
+- name: fill-frees-nothing
+  rule: A fill frees its source's replaced blocks as it advances
+  test: TestFillEndsAlthoughItsSourceIsOverwritten
+  edits:
+    - file: internal/replication/transfer/base_fill.go
+      old: "\tm.store.NoteBaseProgress(g.id, cursor)\n"
+      new: ""
 - name: eviction-shown-as-exposed
   rule: An unheard standby does not expose a group whose remote prefix is whole
   test: TestEvictedCopyLeavesTheVolumeDegraded

@@ -16,7 +16,6 @@ import (
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // prepareSlowFills writes the whole volume, and makes a node need 30 s for the copy of its clone.
@@ -397,8 +396,9 @@ func TestFillEndsAlthoughItsSourceIsOverwritten(t *testing.T) {
 		clone := c.createClone(request)
 		c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
 		c.task.SleepFor(2 * time.Minute)
-		knownissue.ExpectFailure(t, "A clone's fill can wait for space that only its end would free",
-			c.owner.instance.checkBaseReleased(clone), "still has the base of")
+		c.requireSuccess(c.owner.instance.checkBaseReleased(clone))
+		c.requireSuccess(c.standby.instance.checkBaseReleased(clone))
+		c.requireUsable(clone)
 		for _, volume := range clone.record.Volumes {
 			c.deleteVolume(volume.Name)
 		}

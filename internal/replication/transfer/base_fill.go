@@ -35,6 +35,9 @@ type groupBaseFill struct {
 // A count reads the base's whole index, so the next one waits countPauseFactor times as long.
 const countPauseFactor = 20
 
+// A fill frees its source's replaced blocks after each 1/freeingIntervalDivisor of the usable space.
+const freeingIntervalDivisor = 256
+
 // ResumeBaseFill follows the loading of the replica, and the attachment of a base.
 func (g *Group) ResumeBaseFill() {
 	if m := g.manager; !g.baseFill.isListed && m.store.HasBase(g.id) {
@@ -97,7 +100,14 @@ func (g *Group) fillBase(task *eventloop.Task) error {
 			return err
 		}
 		defer reservation.ReleaseBytes()
+		var nextFreeingBytes uint64
 		readChunk := func(task *eventloop.Task, cursor store.Cursor) (*Result, error) {
+			if progress.ReceivedBytes >= nextFreeingBytes {
+				nextFreeingBytes = progress.ReceivedBytes + m.store.GetUsableBytes()/freeingIntervalDivisor
+				if err := g.freeCopiedBase(task, getHoleCursor(progress)); err != nil {
+					return nil, err
+				}
+			}
 			return g.readBaseChunk(task, cursor, class)
 		}
 		err = g.scanHole(task, progress, readChunk, func(result *Result) {
@@ -120,7 +130,19 @@ func (g *Group) fillBase(task *eventloop.Task) error {
 	return nil
 }
 
-// reserveBaseSpace first tries an estimate, which includes the blocks that the clone has overwritten.
+// freeCopiedBase frees the source's replaced blocks before cursor, which the replica has copied.
+func (g *Group) freeCopiedBase(task *eventloop.Task, cursor store.Cursor) (err error) {
+	m := g.manager
+	m.store.NoteBaseProgress(g.id, cursor)
+	m.node.AwaitDurable(task)
+	for isDone := false; !isDone && err == nil; {
+		task.RunBlocking(func() { isDone, err = m.store.FreeCopiedBase(g.id) })
+	}
+	return m.node.CheckStoreError(err)
+}
+
+// reserveBaseSpace first tries an estimate, which includes the blocks that the clone has overwritten,
+// and omits what the fill frees of its source.
 func (g *Group) reserveBaseSpace(
 	task *eventloop.Task, progress *wire.Hole, class capacity.Class,
 ) (*capacity.Reservation, error) {
@@ -134,7 +156,12 @@ func (g *Group) reserveBaseSpace(
 		return reservation, err
 	}
 	reservation, missingBytes, err := g.reserveMeasuredBytes(task, class, func() (uint64, error) {
-		return m.store.CountBaseBytes(g.id, cursor)
+		baseBytes, err := m.store.CountBaseBytes(g.id, cursor)
+		if err != nil {
+			return 0, err
+		}
+		freeableBytes, err := m.store.EstimateFreeableBaseBytes(g.id)
+		return baseBytes - min(baseBytes, freeableBytes), err
 	})
 	if missingBytes > 0 && g.baseFill.nextCountTime == 0 {
 		m.options.Logger.Warn("the fill of a clone waits for space, and keeps its source's blocks until then",

@@ -11,6 +11,8 @@ import (
 // adjacent zeroed extents that have the same sequences.
 type editor struct {
 	pins []log.Sequence
+	// partialPin applies only to the extents of leaves.
+	partialPin partialPin
 	// discarded accumulates the discarded versions with data.
 	discarded []Version
 	// unmatched accumulates the relocations whose version was not among the input.
@@ -22,7 +24,7 @@ type editor struct {
 }
 
 func (e *editor) resetEditor(pins []log.Sequence) {
-	e.pins, e.discarded, e.unmatched = pins, e.discarded[:0], e.unmatched[:0]
+	e.pins, e.partialPin, e.discarded, e.unmatched = pins, partialPin{}, e.discarded[:0], e.unmatched[:0]
 }
 
 func (e *editor) discardVersion(version *Version) {
@@ -38,7 +40,7 @@ func (e *editor) emitExtent(extent []Version, start, end uint64) {
 	}
 	firstIndex := len(e.output)
 	for index := range extent {
-		if isRetained(extent, index, e.pins) {
+		if isRetained(extent, index, e.pins) && !e.isReleased(extent, index) {
 			e.output = append(e.output, extent[index].clipVersion(Range{start, end}))
 		} else {
 			e.discardVersion(&extent[index])

@@ -167,6 +167,9 @@ func (x *Index) selectSweptNodes(b *batch, t *Tree) (err error) {
 	filter := func(summary Summary) bool { return summary.ShadowedCount > 0 || kept.start > 0 }
 	template := merge{tree: t, kept: kept, includesLeaf: filter}
 	t.sweepBlock, err = x.selectNodes(b, template, t.sweepBlock, filter)
+	if 0 < t.sweepEndBlock && t.sweepEndBlock <= t.sweepBlock {
+		t.sweepBlock = MaxBlockCount
+	}
 	return err
 }
 

@@ -114,6 +114,7 @@ func (x *Index) rewriteLeaves(m *merge) error {
 	e, scratch := &x.editor, &x.scratch
 	e.resetEditor(m.tree.getPins())
 	m.path.gatherChanges(&scratch.changes, m.path.bounds, e)
+	e.partialPin = m.tree.partialPin
 	m.results = make([]leafReference, 0, len(m.sources))
 	for index := 0; index < len(m.sources); {
 		if !m.sources[index].isRewritten {

@@ -27,6 +27,9 @@ type Tree struct {
 	// needsSweep means that leaves from sweepBlock on can hold versions that are no longer retained.
 	sweepBlock uint64
 	needsSweep bool
+	// sweepEndBlock ends the sweep early, unless it is 0. It is not stored.
+	sweepEndBlock uint64
+	partialPin    partialPin
 	// isDue and isOverfull mean that the tree is in that queue of the Index.
 	isDue, isOverfull bool
 }
@@ -84,7 +87,7 @@ func (x *Index) ListTrees() []*Tree { return slices.Clone(x.trees) }
 
 // StartSweep makes RunStep discard the versions that the tree's Retention no longer keeps.
 func (x *Index) StartSweep(t *Tree) {
-	t.needsSweep, t.sweepBlock = true, 0
+	t.needsSweep, t.sweepBlock, t.sweepEndBlock = true, 0, 0
 	x.queueTree(t)
 }
 
