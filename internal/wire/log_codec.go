@@ -67,7 +67,8 @@ func (s *FollowerSpace) appendIntegers(buffer []byte) []byte {
 	buffer = appendInteger(buffer, 7, s.LiveBytes)
 	buffer = appendInteger(buffer, 8, protowire.EncodeBool(s.HasSeveralTenants))
 	buffer = appendInteger(buffer, 10, s.OverwriteBytes)
-	return appendInteger(buffer, 500, s.WitnessOverwriteBytes)
+	buffer = appendInteger(buffer, 500, s.WitnessOverwriteBytes)
+	return appendInteger(buffer, 501, protowire.EncodeBool(s.IsEvictingOnlyCopies))
 }
 
 func appendInteger(buffer []byte, number protowire.Number, value uint64) []byte {
@@ -183,7 +184,7 @@ func (s *FollowerSpace) decodeIntegers(data []byte) bool {
 	s.IsEvicting, s.BeyondLimitBytes = r.readInteger(4) != 0, r.readInteger(5)
 	s.UsableBytes, s.LiveBytes = r.readInteger(6), r.readInteger(7)
 	s.HasSeveralTenants, s.OverwriteBytes = r.readInteger(8) != 0, r.readInteger(10)
-	s.WitnessOverwriteBytes = r.readInteger(500)
+	s.WitnessOverwriteBytes, s.IsEvictingOnlyCopies = r.readInteger(500), r.readInteger(501) != 0
 	return r.isAtEnd()
 }
 
