@@ -51,7 +51,7 @@ Every change of the followers is an action, and `Set.ApplyActions` passes each t
 
 **Space.** A node evicts no copy outside the owner's region, so the controller must free a former mirror there. It does so once the standby replaces the copy, and the node exceeds the eviction limit with its mirrors' copies or has paused a copy for space. It then frees all such copies of that node, where the node used to evict only as many as it needed.
 
-**A record without `max_end`.** 77829a80 does not store it, so after an upgrade during an outage the former mirrors blocked the standbys again. `GetMirrorMaxEnd` follows the reports back from the present epoch to the one that left the mirror's region. An epoch without a report ends the search: the group may have returned to that region, and the mirror may have later writes. That case is a known issue.
+**A record without `max_end`.** 77829a80 does not store it, so after an upgrade during an outage the former mirrors blocked the standbys again. `GetMirrorMaxEnd` follows the reports back from the present epoch to the one that left the mirror's region. An epoch without a report ends the search: the group may have returned to that region, and the mirror may have later writes. The controller continues across such epochs if the region has [not been active since](bugs/upgrade-during-outage-keeps-region-resyncing.md).
 
 **What remains.** A report is valid for 3 s, so a store that has failed within that time still counts. A node that is down applies the record when it returns, and the proof is that of the commit.
 

@@ -19,6 +19,7 @@ func (c *Coordinator) decodeReplicas(record *wire.GroupRecord, status *wire.Grou
 		if c.regions[replica.Region] == nil {
 			continue
 		}
+		replica.MaxEnd = c.getMirrorMaxEnd(record, follower)
 		// A returning region can answer an owner before the controller has heard it.
 		if c.regions[replica.Region].isFailed() {
 			replica.Progress.IsProtecting, replica.Progress.CompleteEnd = false, 0

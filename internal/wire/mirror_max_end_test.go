@@ -1,11 +1,6 @@
 package wire
 
-import (
-	"fmt"
-	"testing"
-
-	"github.com/epochvol/epochvol/test/knownissue"
-)
+import "testing"
 
 // getEastMirrorMaxEnd describes a record without max_end whose owner is in west. oldRegions has the
 // previous owner's region for each epoch from 2 on, or "" if it has no report. A fork is ten times its epoch.
@@ -38,13 +33,4 @@ func TestMirrorMaxEndFollowsFromTheReports(t *testing.T) {
 			t.Errorf("%s: maxEnd=%d, expected %d", name, actual, test.expected)
 		}
 	}
-}
-
-func TestMirrorMaxEndAfterAPlannedMoveOfThePreviousRelease(t *testing.T) {
-	t.Parallel()
-	var err error
-	if actual := getEastMirrorMaxEnd("east", ""); actual != 20 {
-		err = fmt.Errorf("maxEnd=%d, expected 20", actual)
-	}
-	knownissue.ExpectFailure(t, "A region can stay `resyncing` after an upgrade during its outage", err, "maxEnd=0, expected 20")
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/internal/wire"
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 const (
@@ -236,6 +237,43 @@ func TestReplacementThatFinishesFirstStays(t *testing.T) {
 			return c.group.record.FindFollower(n.name) == nil
 		})
 		c.waitUntilCounted(replacement, role)
+	})
+}
+
+// countBlocksAfterReturn returns what east backfills after an outage that has emptied the former
+// owner's disk. That node returns after 65 s, and the former mirror after mirrorOutage.
+func (c *reuseScenario) countBlocksAfterReturn(mirrorOutage time.Duration) (blockCount int) {
+	c.backfillRate, c.faults.maxDiskLossCount = 8<<10, 1
+	c.cutRegionPower(east, time.Minute)
+	c.loseDisk(c.findNode(c.group.record.Owner.Node), vfs.NewMemory(), time.Minute+5*time.Second)
+	c.beginOutage(c.mirror, mirrorOutage)
+	c.changeBlocks()
+	c.task.SleepFor(mirrorOutage)
+	c.waitUntilRepaired()
+	for _, n := range c.listNodesOfRegion(east) {
+		blockCount += c.countBackfilledBlocks(n)
+	}
+	return blockCount
+}
+
+// maxReturnBlockCount is the changes, and the two blocks of the scenario's first volume.
+const maxReturnBlockCount = changedBlockCount + 2
+
+func TestReturnedRegionReceivesOnlyTheChangesOfItsFormerMirror(t *testing.T) {
+	runReuseScenario(t, 3, func(c *reuseScenario) {
+		if blockCount := c.countBlocksAfterReturn(time.Minute); blockCount > maxReturnBlockCount {
+			c.reportFailure("east backfilled %d blocks, expected at most %d", blockCount, maxReturnBlockCount)
+		}
+	})
+}
+
+func TestReturnedRegionReceivesOnlyTheChangesOfALateFormerMirror(t *testing.T) {
+	runReuseScenario(t, 3, func(c *reuseScenario) {
+		var err error
+		if blockCount := c.countBlocksAfterReturn(time.Minute + 12*time.Second); blockCount > maxReturnBlockCount {
+			err = fmt.Errorf("east backfilled %d blocks, expected at most %d", blockCount, maxReturnBlockCount)
+		}
+		knownissue.ExpectFailure(t, "A returned region can receive a volume twice", err, `east backfilled \d+ blocks`)
 	})
 }
 

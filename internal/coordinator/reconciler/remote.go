@@ -189,9 +189,12 @@ func (p *planner) chooseRemoteFollower(
 	return nil
 }
 
-// findRemoteNode prefers a node whose lost store has just been retired. If it has returned with an
-// old disk, that still shortens the backfill.
+// findRemoteNode prefers a former mirror, and then a node whose lost store has just been retired.
+// If that has returned with an old disk, that still shortens the backfill.
 func (p *planner) findRemoteNode(region string, role replicaset.Role) string {
+	if name := p.findFormerMirrorNode(region); name != "" && role == replicaset.Standby {
+		return name
+	}
 	previous := p.Replicas.FindLast(func(r *replicaset.Replica) bool {
 		if !r.IsLost || r.Region != region || !p.IsServing || !p.cluster.GetNode(r.Node).isUp() {
 			return false

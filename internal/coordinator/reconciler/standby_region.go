@@ -122,7 +122,9 @@ func (p *planner) chooseStandbyInWitnessRegion(t remoteTarget) *replicaset.Assig
 	}
 	name := node.Node
 	canHoldCopy := witness.Progress.IsComplete || p.IsMeasured && p.cluster.CanStoreCopy(name, replicaset.Standby)
-	if !canHoldCopy {
+	if formerName := p.findFormerMirrorNode(node.Region); formerName != "" && !witness.Progress.IsComplete {
+		name = formerName
+	} else if !canHoldCopy {
 		name = p.chooseCopyNodeBeside(node)
 	}
 	destination := p.createAssignment(name, replicaset.Standby)
