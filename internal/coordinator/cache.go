@@ -152,6 +152,7 @@ type group struct {
 	// completedCandidate is the store that a recovery of this epoch has completed and that waits for its region, or nil.
 	completedCandidate *wire.Member
 	spaceRefusals      spaceRefusals
+	slowFetchTimes     slowFetchTimes
 	// The times since which the owner has reported the follower as unusable, or 0.
 	standbyFailTime, mirrorFailTime, successorFailTime time.Duration
 	// mirrorAbsenceTime is the start of the time that the record's MirrorAbsenceNanoseconds omits.
@@ -445,7 +446,7 @@ func (c *Coordinator) applyGroup(name string, event quorum.Event) error {
 		}
 		g.floor, g.status, g.standbyFailTime, g.mirrorFailTime = 0, nil, 0, 0
 		g.blockedReason, g.completedCandidate, g.detection = "", nil, nil
-		g.spaceRefusals, g.unfinishedFetchTime, g.recoveryFailure = nil, 0, recoveryFailureNone
+		g.spaceRefusals, g.slowFetchTimes, g.unfinishedFetchTime, g.recoveryFailure = nil, nil, 0, recoveryFailureNone
 	}
 	if !slices.EqualFunc(record.Volumes, g.record.GetVolumes(), func(a, b *wire.VolumeRecord) bool { return proto.Equal(a, b) }) {
 		g.volumesVersion = record.Version

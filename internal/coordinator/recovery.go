@@ -61,6 +61,8 @@ type recovery struct {
 	choice    forkChoice
 	candidate *sealedReplica
 	report    *wire.FailoverReport
+	// isAlternative means that preferAlternativeCandidate has chosen the candidate.
+	isAlternative bool
 	// neededUnreadableNodes are the sources that the fork includes although the candidate has failed to read them.
 	neededUnreadableNodes map[string]bool
 	// err ends the attempt.
@@ -295,6 +297,7 @@ func (c *Coordinator) sealNode(task *eventloop.Task, n *node, items []*recovery)
 	for _, r := range items {
 		request.Records = append(request.Records, r.record)
 		request.StoresMirrorTail = request.StoresMirrorTail || r.mustStoreMirrorTail()
+		request.MeasuresData = request.MeasuresData || len(r.group.slowFetchTimes) > 0 && !n.status.IsDiskStalled
 	}
 	permitVolatileSeals(request, member.Node, items)
 	for index, result := range c.callSeal(task, n, request, getSealTimeout(request)) {
@@ -415,6 +418,7 @@ func (c *Coordinator) chooseCandidate(r *recovery) error {
 	if err := c.replaceInvalidCandidate(r); err != nil {
 		return err
 	}
+	c.preferAlternativeCandidate(r)
 	return c.preferReturnedMirror(r)
 }
 

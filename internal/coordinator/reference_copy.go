@@ -51,7 +51,10 @@ func (c *Coordinator) usesUncomparedCopy(r *recovery) bool {
 	fetchesWholeCopy := candidate.GetBaseRole() == wire.Role_ROLE_WITNESS && !hasOwnCopy || r.candidate.getCompleteEnd() == 0
 	return slices.ContainsFunc(r.record.Followers, func(follower *wire.Follower) bool {
 		isUncompared := c.needsComparison(r.record, follower) || isReferenceCopy(r.record, follower)
-		return (follower == candidate || fetchesWholeCopy) && isUncompared
+		// markFetchingCandidates has listed a remote candidate that fetched from such a follower in an earlier attempt.
+		isLostWithOwner := isRemote(candidate) && follower.Member.Region == r.record.Owner.Region &&
+			findReplica(r.replicas, follower.Member) == nil && !isReferenceCopy(r.record, follower)
+		return (follower == candidate || fetchesWholeCopy && !isLostWithOwner) && isUncompared
 	})
 }
 

@@ -36,16 +36,30 @@ func (e *Engine) sealGroups(request *wire.SealRequest, reply func(*wire.NodeResp
 		g := e.groups[store.GroupID(record.Id)]
 		return g != nil && g.isSilentOwnerLogArriving()
 	}
-	if request.IsPreview || !slices.ContainsFunc(request.Records, isReceiving) {
+	if !request.MeasuresData && (request.IsPreview || !slices.ContainsFunc(request.Records, isReceiving)) {
 		e.sealAndDescribeGroups(request, startTime, reply)
 		return
 	}
 	e.scheduler.SpawnTask(func(task *eventloop.Task) {
-		for deadline := e.getTime() + maxSealDelay; e.getTime() < deadline && slices.ContainsFunc(request.Records, isReceiving); {
+		if request.MeasuresData {
+			e.measureReplicas(task, request.Records)
+		}
+		for deadline := startTime + maxSealDelay; e.getTime() < deadline && slices.ContainsFunc(request.Records, isReceiving); {
 			task.SleepFor(sealPollInterval)
 		}
 		e.sealAndDescribeGroups(request, startTime, reply)
 	})
+}
+
+// measureReplicas leaves the last sizes unchanged after an error.
+func (e *Engine) measureReplicas(task *eventloop.Task, records []*wire.GroupRecord) {
+	var groups []*group
+	for _, record := range records {
+		if g := e.groups[store.GroupID(record.Id)]; g != nil {
+			groups = append(groups, g)
+		}
+	}
+	_, _ = e.estimateDataBytes(task, groups)
 }
 
 // isSilentOwnerLogArriving reports whether a suspected owner's kernel is still sending the log to this remote follower.

@@ -5543,6 +5543,27 @@
     - file: internal/coordinator/fencing_followers.go
       old: "c.cluster.GetIsRebuildComplete())"
       new: "true)"
+- name: absent-standby-blocks-mirror
+  rule: An absent standby is suspended while the mirror is complete
+  test: TestProvenTakeoverIsTimely
+  edits:
+    - file: internal/coordinator/reconciler/remote.go
+      old: "node.RegionState == RegionFailed || node.isSilent() || node.isTimedOut()"
+      new: "node.RegionState == RegionFailed || node.isTimedOut()"
+- name: takeover-waits-for-resyncing-region
+  rule: A follower in an active region takes over while the standby's region is resyncing
+  test: TestTakeoverDoesNotWaitForTheStandbysResyncingRegion
+  edits:
+    - file: internal/coordinator/alternative_candidate.go
+      old: "isSooner := isExcluded ||"
+      new: "isSooner := isExcluded && false ||"
+- name: next-mirror-not-compared
+  rule: A failback waits for the comparison of its next mirror
+  test: TestFailbackRepairsADivergentMirrorBeforeTheMove
+  edits:
+    - file: internal/coordinator/next_mirror.go
+      old: "(!status.IsLearnerReady || g.needsNextMirrorComparison())"
+      new: "!status.IsLearnerReady"
 - name: witness-released-beside-lost-standby
   rule: A witness keeps its ranges once it knows that the standby's store is lost
   test: TestWitnessRefusesReleaseOnceTheStandbyStoreIsLost

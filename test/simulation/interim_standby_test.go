@@ -167,9 +167,26 @@ func TestRegionThatReturnsWithoutTheOldOwnerCanTakeOver(t *testing.T) {
 	})
 }
 
-// No node of the standby's region can take the log, and each volume's backlog is too small to promote its witness.
+// No node of the standby's region can take the log. The witness lacks one block of each volume, and the standby all.
 func TestRecoveryIsBoundedAfterAnOutageOfTheStandbysRegion(t *testing.T) {
 	runBacklogScenario(t, func(c *backlogScenario) {
+		c.network.relayBytesPerSecond = slowRelayBytesPerSecond / 2
+		c.writeWhileStandbyIsDown()
+		c.requireRecoveryWithin(promisedRecoveryTime, c.groups...)
+		for _, g := range c.groups {
+			if g.record.ReferenceCopy != nil {
+				c.reportFailure("%s counts as promoted from an uncompared copy", g.name)
+			}
+		}
+		c.network.relayBytesPerSecond = 0
+		c.task.SleepFor(promisedRecoveryTime) // The simulated link drops nothing that it has queued.
+	})
+}
+
+// The volumes were full before the outage, so neither follower has less to fetch.
+func TestRecoveryIsBoundedAfterOverwritesWithoutTheStandby(t *testing.T) {
+	runBacklogScenario(t, func(c *backlogScenario) {
+		c.requireUnthrottledWriters()
 		c.network.relayBytesPerSecond = slowRelayBytesPerSecond / 2
 		c.writeWhileStandbyIsDown()
 		c.cutRegionPower(east, untilEnd)

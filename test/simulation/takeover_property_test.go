@@ -6,8 +6,10 @@ import (
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/coordinator/health"
 	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 	"github.com/epochvol/epochvol/test/knownissue"
 )
@@ -78,6 +80,58 @@ func TestProvenTakeoverIsTimely(t *testing.T) {
 			t.Run(name, func(t *testing.T) { runScenario(t, 2, defaultRegionTimeout, k.checkTakeover) })
 		}
 	}
+}
+
+// The standby is compared, but another volume keeps its region resyncing, so only the witness may take over.
+func TestTakeoverDoesNotWaitForTheStandbysResyncingRegion(t *testing.T) {
+	t.Parallel()
+	for remoteCopyCount := uint32(1); remoteCopyCount <= 2; remoteCopyCount++ {
+		t.Run(fmt.Sprint("remote=", remoteCopyCount), func(t *testing.T) {
+			runScenario(t, 2, 3*time.Second, func(c *scenario) {
+				c.callFaultPercent = 0
+				c.updateVolume(&epochvolv1.UpdateVolumeRequest{LocalCopies: 1, RemoteCopies: remoteCopyCount})
+				requireCommand(c, (*coordinator.Coordinator).CreateVolumes, &epochvolv1.CreateVolumesRequest{
+					RequestId: 2, Names: []string{"second"}, SizeBytes: store.BlockSizeBytes, Region: regionNames[west], StandbyRegion: regionNames[north],
+				})
+				c.waitUntilRepaired()
+				c.network.isCallLost = func(to *node, request *wire.NodeRequest) bool { return to.region == west && request.GetVerify() != nil }
+				c.isolateRegion(north, 8*time.Second)
+				c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_RESYNCING)
+				c.waitUntilTrue("the volume is protected", func() bool { return c.getListedVolume().GetProtection() == "protected" })
+				c.requireSuccess(c.checkOwnerCrash(c.timeouts.NodeTimeout*10/9 + promisedTakeoverTime))
+				c.requireSameGeneration()
+			})
+		})
+	}
+}
+
+// The mirror lacks a confirmed write, which both remote copies have. The first one stalls as the fetch begins.
+func TestFetchLeavesAStalledSource(t *testing.T) {
+	runTwoCopyScenario(t, 2, time.Minute, func(c *scenario) {
+		c.callFaultPercent = 0
+		mirror := c.waitUntilMirrorComplete()
+		c.blockBackfills()
+		mirror.killProcess()
+		c.beginOutage(mirror, settlingTime)
+		c.writeBlocks(2)
+		c.task.SleepFor(2 * settlingTime)
+		if ranges := mirror.instance.getReplica(c.group).Ranges; ranges[0].End != 2 {
+			c.reportFailure("the mirror has the ranges %v, expected a copy through sequence 2", ranges)
+		}
+		var stalled *node
+		c.network.isCallLost = func(_ *node, request *wire.NodeRequest) bool {
+			if fetches := request.GetFetch().GetGroups(); len(fetches) > 0 && stalled == nil {
+				stalled = c.findNode(fetches[0].Sources[0].Node)
+				c.incrementFor(&stalled.instance.diskStallCount, untilEnd)
+				c.blockSessions(nil)
+			}
+			return false
+		}
+		c.requireSuccess(c.checkOwnerCrash(2 * promisedTakeoverTime))
+		if stalled == nil || !c.isOwnedBy(mirror) {
+			c.reportFailure("expected the mirror %s as the owner after a stalled fetch: %s", mirror.name, describeRecord(c.group.record))
+		}
+	})
 }
 
 // The region has two nodes, so no other node can replace the slow mirror.
