@@ -73,6 +73,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [One allocator for a node's space](space-allocator.md)
 - [When a node may discard a copy](node-discards.md)
 - [Transient bytes, and logs that are stored twice](transient-space.md)
+- [Which waits on full nodes no design removes](full-node-limits.md)
 - [Whose writes a filling node refuses](growth-order.md)
 - [A commit with one round of syncs](frame-copy.md)
 - [Clones read through to their source inside the store](clones.md)

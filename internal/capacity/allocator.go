@@ -3,7 +3,7 @@ package capacity
 // Allocator divides the free space of one store among the copies that are being built on it.
 //
 // A copy reserves all that it will add before it starts. It may count on the space of further copies,
-// which the node then evicts, and on what lower classes have reserved, which then pause. Client writes
+// which the node evicts as the data arrives, and on what lower classes have reserved, which then pause. Client writes
 // reserve nothing, and no reservation limits them. An Allocator is not safe for concurrent use.
 type Allocator struct {
 	getUsage      func() Usage
@@ -76,10 +76,10 @@ func (a *Allocator) GetWritableBytes(class Class) uint64 {
 }
 
 // GetExcessBytes returns how much of its further copies the node should evict. They give way to all
-// other data and reservations. settledBytes are the live bytes without those that are about to be freed.
+// other data, but only once it arrives: a reservation is an upper bound, and can be many times too large.
+// settledBytes are the live bytes without those that are about to be freed.
 func (a *Allocator) GetExcessBytes(settledBytes uint64) uint64 {
-	takenBytes := settledBytes + a.SumReservedBytes(ClassFurtherCopy+1)
-	return takenBytes - min(takenBytes, EvictionLimit.GetBytes(a.getUsage().UsableBytes))
+	return settledBytes - min(settledBytes, EvictionLimit.GetBytes(a.getUsage().UsableBytes))
 }
 
 // NeedsExactUsage reports whether the overwritten blocks among liveBytes could decide on a copy.

@@ -55,8 +55,8 @@ func TestNewCopyEvictsOnlyFurtherCopies(t *testing.T) {
 	allocator, usage := createAllocator(85, 20)
 	usage.RebuiltStandbyBytes = 30
 	allocator.ReserveBytes(ClassRemoteCopy, 23)
-	expectBytes(t, "excessBytes", allocator.GetExcessBytes(usage.LiveBytes), 21)
-	expectBytes(t, "excessBytes without 3 transient bytes", allocator.GetExcessBytes(usage.LiveBytes-3), 18)
+	expectBytes(t, "excessBytes before the copy", allocator.GetExcessBytes(usage.LiveBytes), 0)
+	expectBytes(t, "excessBytes after it", allocator.GetExcessBytes(usage.LiveBytes+23), 21)
 	_, missingBytes := allocator.ReserveBytes(ClassRemoteCopy, 10)
 	expectBytes(t, "missingBytes", missingBytes, 8)
 }

@@ -13,7 +13,7 @@ import (
 
 // A node drops mirrors' copies by itself and reports that. The planner then clears holds_copy, and sets
 // it again once there is room. The copy of a group that has a complete, reachable standby gives way to all
-// other data and reservations, above capacity.EvictionLimit. A group's second copy gives way only to
+// other data, above capacity.EvictionLimit. A group's second copy gives way only to
 // writes, above capacity.LastResortLimit. Both limits apply to the settled bytes (transient_space.go).
 // A copy that canDiscard refuses is ordinary data: nothing counts on its space, or waits for it.
 

@@ -23,6 +23,8 @@ type transientSpace struct {
 	liveBytes, transientBytes uint64
 	// pendingBytes may be overwritten versions too, and is not a part of transientBytes.
 	pendingBytes uint64
+	// catchUpBytes are freed if the catch-ups end, which nothing bounds. They only postpone evictions.
+	catchUpBytes uint64
 	isMeasuring  bool
 	// lastReliefTime is when the node last had space for every write.
 	lastReliefTime time.Duration
@@ -41,21 +43,23 @@ func (e *Engine) measureTransientBytes() {
 		s.lastReliefTime = e.getTime()
 	}
 	if usage.LiveBytes <= capacity.PlacementLimit.GetBytes(usage.UsableBytes) {
-		s.liveBytes, s.transientBytes, s.pendingBytes = usage.LiveBytes, 0, 0
+		s.liveBytes, s.transientBytes, s.pendingBytes, s.catchUpBytes = usage.LiveBytes, 0, 0, 0
 		return
 	}
-	if s.isMeasuring || s.transientBytes+s.pendingBytes == 0 && s.liveBytes == usage.LiveBytes {
+	if s.isMeasuring || s.transientBytes+s.pendingBytes+s.catchUpBytes == 0 && s.liveBytes == usage.LiveBytes {
 		return
 	}
 	s.isMeasuring = true
 	mustFree := e.allocator.NeedsExactUsage(e.store.GetClaimedBytes()) &&
 		e.isWithinLimit(e.getSettledBytes(), capacity.FollowerLimit)
-	transientLogs := map[store.GroupID]bool{}
+	lifetimes := map[store.GroupID]store.Lifetime{}
 	mayAwaitLogs := e.getTime()-s.lastReliefTime < maxLogShortage
 	for _, g := range e.getRoleIndex().witnesses {
 		// An empty witness may begin a log during the measurement.
 		if mayAwaitLogs && (g.end == 0 || g.hasTransientLog()) {
-			transientLogs[g.id] = true
+			lifetimes[g.id] = store.LifetimeEnding
+		} else if g.hasLogOfBriefAbsence() {
+			lifetimes[g.id] = store.LifetimeCatchUp
 		}
 	}
 	var measured store.FreeableBytes
@@ -65,11 +69,12 @@ func (e *Engine) measureTransientBytes() {
 			_, err = e.store.FreeOverwrittenBlocks()
 		}
 		if err == nil {
-			measured, err = e.store.MeasureFreeableBytes(transientLogs)
+			measured, err = e.store.MeasureFreeableBytes(lifetimes)
 		}
 	}, func() {
 		if s.isMeasuring = false; e.checkStoreError(err) == nil {
 			s.liveBytes, s.transientBytes, s.pendingBytes = measured.LiveBytes, measured.ImminentBytes, measured.PendingBytes
+			s.catchUpBytes = measured.CatchUpBytes
 			if isShortOfSpace(measured.LiveBytes, usage.UsableBytes) { // Below that, new copies need an upper bound.
 				s.transientBytes, s.pendingBytes = s.transientBytes+s.pendingBytes, 0
 			}
@@ -87,20 +92,27 @@ func (g *group) hasTransientLog() bool {
 	return areOthersUp && (progress == nil || progress.IsCatchingUp)
 }
 
+// hasLogOfBriefAbsence reports whether the replica is the witness of a standby that may only be restarting.
+func (g *group) hasLogOfBriefAbsence() bool {
+	standby := g.findFollowerPeer(wire.Role_ROLE_STANDBY)
+	return g.isRelaySource() && !g.holdsRemoteCopy() && standby != nil &&
+		standby.isHeardWithin(maxLogShortage, g.engine.getTime())
+}
+
 // getSettledBytes returns the live bytes without the transient ones.
 func (e *Engine) getSettledBytes() uint64 {
 	return e.classSpace.transient.getSettledBytes(e.store.GetUsage().LiveBytes)
 }
 
 // getLastingBytes returns the bytes that can evict a mirror's copy. It also omits the blocks of which
-// the index does not know yet whether they are overwritten. Bytes that have made writes wait for
-// reserveReleaseDelay are not about to be freed: a slow disk needs their space for as long as its load lasts.
+// the index does not know yet whether they are overwritten, and the catchUpBytes. Bytes that have
+// made writes wait for reserveReleaseDelay are not about to be freed: a slow disk needs their space for as long as its load lasts.
 func (e *Engine) getLastingBytes(now time.Duration) uint64 {
 	if now-max(e.classSpace.transient.lastReliefTime, e.startTime) > reserveReleaseDelay {
 		return e.store.GetUsage().LiveBytes
 	}
 	settledBytes := e.getSettledBytes()
-	return settledBytes - min(settledBytes, e.classSpace.transient.pendingBytes)
+	return settledBytes - min(settledBytes, e.classSpace.transient.pendingBytes+e.classSpace.transient.catchUpBytes)
 }
 
 func (e *Engine) getTransientBytes() uint64 {

@@ -8,24 +8,46 @@ type FreeableBytes struct {
 	// PendingBytes is one overwritten block for each in a buffer of the index. A busy store keeps
 	// them until FreeOverwrittenBlocks.
 	PendingBytes uint64
+	// CatchUpBytes is the older versions of the replicas that have a hole or are being swept, and the
+	// data of the groups with LifetimeCatchUp.
+	CatchUpBytes uint64
 }
 
-// MeasureFreeableBytes counts all data of expendableGroups as discarded. It reads no index page.
-func (s *Store) MeasureFreeableBytes(expendableGroups map[GroupID]bool) (result FreeableBytes, err error) {
+// Lifetime says for how long the caller expects to keep a replica.
+type Lifetime uint8
+
+const (
+	// LifetimeUnbounded is the default.
+	LifetimeUnbounded Lifetime = iota
+	// LifetimeCatchUp ends once another replica has returned and caught up.
+	LifetimeCatchUp
+	// LifetimeEnding counts as discarded.
+	LifetimeEnding
+)
+
+// MeasureFreeableBytes reads no index page.
+func (s *Store) MeasureFreeableBytes(lifetimes map[GroupID]Lifetime) (result FreeableBytes, err error) {
 	err = s.runMaintenance(func() error {
 		result.LiveBytes = s.applied.liveBytes + s.index.GetDirtyBytes()
 		for _, t := range s.index.ListDeletedTrees() {
 			result.ImminentBytes += t.GetSummary().DataCount * BlockSizeBytes
 		}
 		for group, r := range s.applied.replicas {
-			isDiscarded := expendableGroups[group] || r.droppedThrough > 0 || s.hasUnappliedDiscard(group)
+			isDiscarded := lifetimes[group] == LifetimeEnding || r.droppedThrough > 0 || s.hasUnappliedDiscard(group)
 			result.ImminentBytes += r.countTailBytes()
 			for _, t := range r.trees {
-				if summary := t.GetSummary(); isDiscarded {
+				summary := t.GetSummary()
+				pendingCount := min(summary.DataCount, summary.PendingBlockCount)
+				switch {
+				case isDiscarded:
 					result.ImminentBytes += summary.DataCount * BlockSizeBytes
-				} else {
-					result.PendingBytes += min(summary.DataCount, summary.PendingBlockCount) * BlockSizeBytes
+					continue
+				case lifetimes[group] == LifetimeCatchUp:
+					result.CatchUpBytes += (summary.DataCount - pendingCount) * BlockSizeBytes
+				case t.IsSweeping() || len(r.ranges) > 1 && r.ranges[0].End > 0:
+					result.CatchUpBytes += min(summary.ShadowedCount, summary.DataCount-pendingCount) * BlockSizeBytes
 				}
+				result.PendingBytes += pendingCount * BlockSizeBytes
 			}
 		}
 		return nil

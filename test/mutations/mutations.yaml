@@ -1369,6 +1369,27 @@
     - file: internal/replication/transfer/base_fill.go
       old: "\tm.store.NoteBaseProgress(g.id, cursor)\n"
       new: ""
+- name: catch-up-evicts-mirror
+  rule: The versions that a catch-up pins evict no mirror's copy below 90%
+  test: TestBriefAbsenceOfAStandbyEvictsNoMirrorCopy
+  edits:
+    - file: internal/store/freeable_bytes.go
+      old: " || len(r.ranges) > 1 && r.ranges[0].End > 0"
+      new: ""
+- name: brief-log-evicts-mirror
+  rule: The log for a briefly absent standby evicts no mirror's copy below 90%
+  test: TestBriefAbsenceOfAStandbyEvictsNoMirrorCopy
+  edits:
+    - file: internal/replication/transient_space.go
+      old: "else if g.hasLogOfBriefAbsence()"
+      new: "else if false"
+- name: slow-node-gets-no-only-copy
+  rule: A slow node gets a rebuilt standby if no other has room
+  test: TestStandbyIsRebuiltOnASlowNodeIfNoOtherHasRoom
+  edits:
+    - file: internal/coordinator/reconciler/shared_region.go
+      old: "name != \"\" && p.cluster.FindCopyNode(witness.Region) == \"\""
+      new: "false"
 - name: eviction-shown-as-exposed
   rule: An unheard standby does not expose a group whose remote prefix is whole
   test: TestEvictedCopyLeavesTheVolumeDegraded

@@ -149,6 +149,49 @@ func TestRestartedNodeEvictsOnlyItsExcess(t *testing.T) {
 	})
 }
 
+func TestBriefAbsenceOfAStandbyEvictsNoMirrorCopy(t *testing.T) {
+	t.Parallel()
+	// The mirror's node is in that role for another group, whose standby misses overwrites of 3% of a node.
+	for name, standbyRegion := range map[string]int{"standby": east, "witness": west} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 2, time.Minute, func(c *scenario) {
+				c.callFaultPercent = 0
+				c.applyToVolumes(c.group, nbd.CommandWrite, c.useLargeGroup(20))
+				mirror := c.waitUntilMirrorComplete()
+				var other *groupModel
+				for index := 0; other == nil || other.record.FindFollower(mirror.name) == nil; index++ {
+					otherName := fmt.Sprint("other-", index)
+					other = c.createGroup(&epochvolv1.CreateVolumesRequest{
+						Group: otherName, Names: c.listVolumeNames(otherName, 4),
+						Region: regionNames[north], StandbyRegion: regionNames[standbyRegion],
+					})
+				}
+				c.applyToVolumes(other, nbd.CommandWrite, other.record.Volumes)
+				c.task.SleepFor(lossWindow)
+				c.fillNodeExactly(mirror, capacity.EvictionLimit-2)
+				standby := c.findNode(other.record.FindCountedFollower(wire.Role_ROLE_STANDBY).Member.Node)
+				c.freezeRecords()
+				c.blockSessions(func(from *endpoint) bool {
+					return (from.node == standby || from.remote.node == standby) && from.node.region != from.remote.node.region
+				})
+				c.applyToVolumes(other, nbd.CommandWrite, other.record.Volumes)
+				c.task.SleepFor(2 * lossWindow)
+				c.blockBackfills()
+				c.task.SleepFor(lossWindow)
+				c.applyToVolumes(other, nbd.CommandWrite, other.record.Volumes)
+				c.task.SleepFor(lossWindow)
+				peakPercent := mirror.getFillPercent()
+				c.blockSessions(nil)
+				c.task.SleepFor(2 * lossWindow)
+				c.network.isCallLost = nil
+				if c.requireMirrorCopy(mirror); peakPercent < capacity.EvictionLimit {
+					c.reportFailure("the node was %d%% full, and the scenario needs %d%%", peakPercent, capacity.EvictionLimit)
+				}
+			})
+		})
+	}
+}
+
 // The standby's region is fed slowly, so the overwritten versions stay live until their confirmation.
 func TestOverwritesEvictNoMirrorCopy(t *testing.T) {
 	runScenario(t, 2, time.Minute, func(c *scenario) {

@@ -43,7 +43,27 @@ func (p *planner) chooseCopyNodeBeside(witness Node) string {
 	if isSpareUsable && p.IsMeasured && p.cluster.CanStoreCopy(spare.Node, replicaset.Standby) {
 		return spare.Node
 	}
+	if name := p.findSlowCopyNode(witness); name != "" && p.cluster.FindCopyNode(witness.Region) == "" {
+		return name
+	}
 	return p.chooseCopyNode(witness.Region, witness.Node)
+}
+
+// findSlowCopyNode returns a slow node beside witness that has room for the group's only remote copy, or "".
+func (p *planner) findSlowCopyNode(witness Node) (name string) {
+	if !p.IsMeasured || !p.isOnlyRemoteRegion(witness.Region) {
+		return ""
+	}
+	p.cluster.HasNode(witness.Region, func(n Node) bool {
+		replica := p.Replicas.FindByNode(n.Node)
+		isUnused := replica == nil || replica.Status == replicaset.Retired || replica.Role == replicaset.Spare
+		isSlow := n.State == NodeImpaired && !n.IsStopping && !n.IsLeaving
+		if isSlow && isUnused && p.cluster.CanStoreCopy(n.Node, replicaset.Standby) {
+			name = n.Node
+		}
+		return name != ""
+	})
+	return name
 }
 
 // hasOtherRemoteNode reports whether a remote region other than region has an available node.
