@@ -15,8 +15,8 @@ type roleIndex struct {
 	evictableMirrors []*group
 	// witnesses includes each former witness that has had a relay pin.
 	witnesses []*group
-	// evictableWitnessCount is the number of full witnesses whose copy the controller would evict.
-	evictableWitnessCount int
+	// evictableWitnesses are the full witnesses whose copy the controller would evict.
+	evictableWitnesses []*group
 	// promotionPeerNames are the followers of the groups whose mirror copy this node holds.
 	promotionPeerNames []string
 	// copyPeerNames are the nodes with the reference copy or a retired mirror of a group that this node owns.
@@ -106,7 +106,7 @@ func (x *roleIndex) addGroup(g *group) {
 		x.addTailHolders(g.metadata.Record)
 	}
 	if g.membership.GetIsFullWitness() && g.hasCompleteStandby() && !g.isWitnessCopyPermanent() {
-		x.evictableWitnessCount++
+		x.evictableWitnesses = append(x.evictableWitnesses, g)
 	}
 	if role == wire.Role_ROLE_WITNESS || g.witnessRelay.pin != nil {
 		x.witnesses = append(x.witnesses, g)

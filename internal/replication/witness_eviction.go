@@ -76,18 +76,8 @@ func (w *witnessEviction) isPending(now time.Duration) bool {
 	return w.freeingCount > 0 || len(w.copies) > 0 && now < w.deadline
 }
 
-func (e *Engine) listEvictableWitnesses() []*group {
-	index := e.getRoleIndex()
-	if index.evictableWitnessCount == 0 {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(index.witnesses), func(g *group) bool {
-		return !g.membership.GetIsFullWitness() || !g.hasCompleteStandby() || g.isWitnessCopyPermanent()
-	})
-}
-
 func (e *Engine) updateWitnessEviction() {
-	w, copies := &e.classSpace.witnessEviction, e.listEvictableWitnesses()
+	w, copies := &e.classSpace.witnessEviction, e.getRoleIndex().evictableWitnesses
 	isWithinLimit := e.store.GetUsage().LiveBytes <= capacity.CopyLimit.GetBytes(e.store.GetUsableBytes())
 	if len(copies) < len(w.copies) || isWithinLimit {
 		w.deadline = e.getTime() + witnessEvictionTimeout

@@ -88,3 +88,16 @@ The design that would conform is a zeroed run with a flag, which counts toward t
 | A block status of zero without hole, also through proxies | The range must stay allocated |
 
 It would also make `blkdiscard -z` fail on a volume that is larger than its node's free space.
+
+### Prototypes
+
+Both designs were prototyped, without persistence, and discarded. Two nodes of 512 MiB in each region were 59% full with owners and mirrors. `qemu-io` 7.2 then ran `write -z`, which sets the flag. Each row is one run, with round trips of 40 ms.
+
+| Design | Zeroing 160 MiB, which fits without mirrors' copies | With FAST_ZERO | Zeroing a thin volume of 1 GiB |
+|---|---|---|---|
+| Today: a hole | 0.01 s, no eviction | Succeeds | Succeeds |
+| Store blocks of zeros | 1.59 s, 3 of 8 copies evicted | Must be refused | `ENOSPC` after 3.8 s, and 8 more evictions |
+| A reservation that counts as live data | 0.01 s, 4 of 8 copies evicted | Succeeds | 4 more evictions. Parallel requests took the nodes to 302%, since the prototype did not count them in flight |
+| A reservation that only limits admission, and evicts once data arrives | 0.01 s, no eviction | Succeeds | `ENOSPC` at once, no eviction |
+
+Stored zeros and the first reservation fail the requirement that QEMU's zeroing evicts no copy. The last design meets it, and keeps FAST_ZERO true, so a fix is possible. Its prototype kept one counter in memory, and did not yet let a write use the reserved space. A real one needs every part of the table above, and therefore new formats of the store and of the messages, which 77829a80 could not read. It would also refuse the zeroing of a thin volume, which succeeds today. The bug stays open until the next change of those formats.
