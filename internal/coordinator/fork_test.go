@@ -30,7 +30,7 @@ func TestOwnerIsIntactOnlyIfItHoldsWhatItShipped(t *testing.T) {
 // A node that was removed and added again while its seal was in flight has no status yet.
 func TestCandidateIsChosenAmongNodesWithoutStatus(t *testing.T) {
 	c, record := &Coordinator{cache: newCache(nil)}, createTestRecord(1, 1, 1, "db", 1)
-	r := &recovery{record: record, cause: causeRegionLoss}
+	r := &recovery{group: &group{}, record: record, cause: causeRegionLoss}
 	for _, follower := range record.Followers {
 		c.nodes[follower.Member.Node] = &node{record: &wire.NodeRecord{StoreId: follower.Member.StoreId}}
 		r.replicas = append(r.replicas, &sealedReplica{member: follower.Member, SealResult: &wire.SealResult{Ranges: []*wire.SequenceRange{{}}}})
