@@ -18,7 +18,9 @@ A node lists a replica with one range as *current* if it serves the group or rec
 - **A detached end can be older than the floor.** A standby's report from just before its stream began, and a later floor, gave a count that was too low. That combination is now unknown until the next report.
 - **A former mirror's copy was ignored.** After the loss of the former owner's disk, the volume was `exposed` although the mirror and the witness held every write. The owner now reports where its known ranges begin, and the controller looks for a detached copy that reaches them.
 - **A witness with a whole copy was ignored** while the record had no standby.
-- The other failures were the check's own: a frozen controller clock, a process that lived for less than one sample, and a store that had changed since its last sample.
+- The other failures were the check's own: a frozen controller clock, a process that lived for less than one sample, and a store that had changed since its last sample. Later runs showed more of those: a node's state from another instant than the listing, a lost disk whose node had not registered, and a copy that lags behind a running owner, which is complete as `is_standby_complete` says. They also found the outdated end in the first second of an epoch, in 3 of 2,700 seeds. All 2,700 then passed.
+
+The check cannot see what a stopped node has stored since its last sample, so it accepts `degraded` while a remote follower is stopped. Its random faults rarely leave a volume exposed for 5 s: with every volume shown as `degraded`, its 30 seeds passed and a directed scenario failed.
 
 ## Wrong guess
 

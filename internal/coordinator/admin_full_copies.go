@@ -68,9 +68,13 @@ func (g *group) hasFullCopy(r *replicaset.Replica, status *wire.GroupStatus, n *
 	if isDetached && end >= minEnd {
 		return true, true
 	}
-	// The replica may have received the writes that have raised the floor since its report.
-	mayHaveCaughtUp := isDetached && status == nil && n.groupRequestTime < max(g.floorRaiseTime, g.epochTime)
-	return false, !mayHaveCaughtUp
+	// The replica may have received the writes that have raised the floor since its report. A running
+	// owner would have reported that, unless its epoch has just begun.
+	raiseTime := g.epochTime
+	if status == nil {
+		raiseTime = max(raiseTime, g.floorRaiseTime)
+	}
+	return false, !isDetached || n.groupRequestTime >= raiseTime
 }
 
 // findDetachedEnd returns the last sequence of a complete replica that receives no log. copies may be nil.

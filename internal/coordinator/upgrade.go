@@ -29,8 +29,6 @@ func (c *Coordinator) getFormatVersion() uint32 {
 }
 
 // hasFormatVersion reports whether every process supports what version has introduced.
-//
-//nolint:unparam // Each caller names its version, so that its check can be deleted with that version's upgrade.
 func (c *Coordinator) hasFormatVersion(version uint32) bool { return c.getFormatVersion() >= version }
 
 // needsConversion reports whether the records are those of a release that cannot run beside this one.

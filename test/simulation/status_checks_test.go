@@ -27,9 +27,9 @@ const (
 // replicaSample is what one node's store held of a group. A stopped node keeps its last ranges.
 type replicaSample struct {
 	// isReady means that the running process has its records.
-	isRunning, isReady bool
-	storeID            uint64
-	ranges             []store.Range
+	isRunning, isReady, isLost bool
+	storeID                    uint64
+	ranges                     []store.Range
 }
 
 // groupSample is the state of one group at one time.
@@ -81,17 +81,12 @@ func (c *statusChecker) sampleGroup(g *groupModel) {
 		if len(history) > 0 {
 			replica = history[len(history)-1].replicas[n.name]
 		}
-		wasReady := replica.isReady
 		replica.isRunning = n.instance != nil
 		replica.isReady = replica.isRunning && n.instance.engine.IsReady()
 		if replica.isReady {
 			replica.storeID, replica.ranges = c.quorum.nodes[n.name].GetStoreId(), n.instance.store.GetReplica(g.id).Ranges
-		} else if bounds := epoch.followers[g.record.FindFollower(n.name).GetNumber()].rangeBounds; wasReady && bounds != nil {
-			replica.ranges = nil // The process may have stored more since the last sample.
-			for held := range slices.Chunk(bounds, 2) {
-				replica.ranges = append(replica.ranges, store.Range{Start: store.Sequence(held[0]), End: store.Sequence(held[1])})
-			}
 		}
+		replica.isLost = c.isStoreLost(&wire.Member{StoreId: replica.storeID})
 		sample.replicas[n.name] = replica
 	}
 	for len(history) > 0 && history[0].time < c.now-maxAnswerAge {
@@ -101,11 +96,20 @@ func (c *statusChecker) sampleGroup(g *groupModel) {
 }
 
 func (c *statusChecker) checkAnswers(task *eventloop.Task) {
-	leader, startTime := c.quorum.leader, c.now
-	status, statusErr := callTerm(leader, task, (*coordinator.Coordinator).GetStatus, &epochvolv1.GetStatusRequest{})
-	listing, listingErr := callTerm(leader, task, (*coordinator.Coordinator).ListVolumes, &epochvolv1.ListVolumesRequest{})
-	nextStatus, nextErr := callTerm(leader, task, (*coordinator.Coordinator).GetStatus, &epochvolv1.GetStatusRequest{})
-	if errors.Join(statusErr, listingErr, nextErr) != nil || c.now-startTime > time.Second {
+	var status *epochvolv1.GetStatusResponse
+	listWithStatus := func(
+		active *coordinator.Coordinator, task *eventloop.Task, request *epochvolv1.ListVolumesRequest,
+	) (*epochvolv1.ListVolumesResponse, error) {
+		listing, err := active.ListVolumes(task, request)
+		if err == nil {
+			active.GetMetrics() // GetStatus shares this summary, and so describes the same instant.
+			status, err = active.GetStatus(task, &epochvolv1.GetStatusRequest{})
+		}
+		return listing, err
+	}
+	startTime := c.now
+	listing, err := callAdmin(c.simulation, task, listWithStatus, &epochvolv1.ListVolumesRequest{})
+	if err != nil || c.now-startTime > time.Second {
 		return
 	}
 	if c.hasInvalidClock(nil, c.now-maxAnswerAge) {
@@ -113,9 +117,7 @@ func (c *statusChecker) checkAnswers(task *eventloop.Task) {
 	}
 	isUp := map[string]bool{}
 	for _, n := range status.Nodes {
-		isUp[n.Name] = n.State == "up" && slices.ContainsFunc(nextStatus.Nodes, func(next *epochvolv1.Node) bool {
-			return next.Name == n.Name && next.State == "up"
-		})
+		isUp[n.Name] = n.State == "up"
 	}
 	for _, g := range c.listLiveGroups() {
 		id, history := fmt.Sprintf("%016x-%d", g.record.Id, g.record.Volumes[0].Id), c.histories[g]
@@ -160,6 +162,11 @@ func (sample groupSample) mustCount(nodeName string) bool {
 // checkCopyCount checks both bounds. isUp has the nodes that the controller has reported as up.
 func (h groupHistory) checkCopyCount(volume *epochvolv1.Volume, isUp map[string]bool) error {
 	var minCount, maxCount uint32
+	// A complete copy can lag behind a running owner, from whose log it continues.
+	minEnd := h[0].floor
+	if slices.ContainsFunc(h, func(sample groupSample) bool { return sample.replicas[sample.record.Owner.Node].isRunning }) {
+		minEnd = min(minEnd, 1)
+	}
 	for name := range h[0].replicas {
 		if isUp[name] && h.wasAlwaysTrue(func(sample groupSample) bool { return sample.mustCount(name) }) {
 			minCount++
@@ -167,8 +174,7 @@ func (h groupHistory) checkCopyCount(volume *epochvolv1.Volume, isUp map[string]
 		mayCount := func(sample groupSample) bool {
 			isOwner := sample.record.Owner.Node == name
 			isMember := isOwner || sample.record.FindFollower(name) != nil
-			// A complete copy can lag behind the follower that has confirmed first.
-			return isMember && sample.replicas[name].holdsCopy(min(sample.floor, h[0].floor)) || isOwner && sample.replicas[name].isRunning
+			return isMember && sample.replicas[name].holdsCopy(min(sample.floor, minEnd)) || isOwner && sample.replicas[name].isRunning
 		}
 		if slices.ContainsFunc(h, mayCount) {
 			maxCount++
@@ -184,13 +190,16 @@ func (h groupHistory) checkCopyCount(volume *epochvolv1.Volume, isUp map[string]
 }
 
 // getRemoteEnd returns the sequence through which the stores of other regions together hold the group.
-// It includes those of stopped nodes.
-func (sample groupSample) getRemoteEnd() uint64 {
+// A stopped node may have stored more since its last sample, which isUpperBound assumes.
+func (sample groupSample) getRemoteEnd(isUpperBound bool) uint64 {
 	var ranges []*wire.SequenceRange
 	for _, follower := range sample.record.Followers {
 		replica := sample.replicas[follower.Member.Node]
 		if follower.Member.Region == sample.record.Owner.Region || replica.storeID != follower.Member.StoreId {
 			continue
+		}
+		if isUpperBound && !replica.isReady {
+			return sample.confirmed
 		}
 		for _, held := range replica.ranges {
 			ranges = append(ranges, &wire.SequenceRange{Start: uint64(held.Start), End: uint64(held.End)})
@@ -200,7 +209,7 @@ func (sample groupSample) getRemoteEnd() uint64 {
 }
 
 func (h groupHistory) checkProtection(volume *epochvolv1.Volume, isUp map[string]bool) error {
-	hasRemoteCopy := func(sample groupSample) bool { return sample.getRemoteEnd() >= sample.confirmed }
+	mayHaveRemoteCopy := func(sample groupSample) bool { return sample.getRemoteEnd(true) >= sample.confirmed }
 	hasRunningStandby := func(sample groupSample) bool {
 		return sample.replicas[sample.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetNode()].isRunning
 	}
@@ -209,13 +218,13 @@ func (h groupHistory) checkProtection(volume *epochvolv1.Volume, isUp map[string
 		isUnproven := func(follower *wire.Follower) bool {
 			replica := sample.replicas[follower.Member.Node]
 			isAnswering := replica.isReady && isUp[follower.Member.Node]
-			return replica.storeID != follower.Member.StoreId || !sample.record.IsRemotePrefixWhole && !isAnswering
+			return replica.isLost || replica.storeID != follower.Member.StoreId || !sample.record.IsRemotePrefixWhole && !isAnswering
 		}
-		return hasRemoteCopy(sample) && sample.confirmed > 0 && !slices.ContainsFunc(sample.record.Followers, isUnproven)
+		return sample.getRemoteEnd(false) >= sample.confirmed && sample.confirmed > 0 && !slices.ContainsFunc(sample.record.Followers, isUnproven)
 	}
 	switch volume.Protection {
 	case "protected", "degraded":
-		if !slices.ContainsFunc(h, hasRemoteCopy) {
+		if !slices.ContainsFunc(h, mayHaveRemoteCopy) {
 			return errors.New("other regions have lacked confirmed writes")
 		}
 		if volume.Protection == "protected" && !slices.ContainsFunc(h, hasRunningStandby) {
