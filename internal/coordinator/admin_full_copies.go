@@ -69,7 +69,10 @@ func (g *group) hasFullCopy(r *replicaset.Replica, status *wire.GroupStatus, n *
 		return true, true
 	}
 	// The replica may have received the writes that have raised the floor since its report. A running
-	// owner would have reported that, unless its epoch has just begun.
+	// owner would have reported that, unless its epoch has just begun and it has not heard r.
+	if r.Progress.IsCurrent {
+		return false, true
+	}
 	raiseTime := g.epochTime
 	if status == nil {
 		raiseTime = max(raiseTime, g.floorRaiseTime)

@@ -25,9 +25,15 @@ func (c *scenario) checkListings(duration time.Duration, check func(*epochvolv1.
 	return nil
 }
 
+// checkMinFullCopyCount allows an unknown count only until the nodes' next reports, with at least minCount known copies.
 func (c *scenario) checkMinFullCopyCount(duration time.Duration, minCount uint32) error {
+	const maxUnknownTime = 2 * time.Second
+	knownTime := c.now
 	return c.checkListings(duration, func(volume *epochvolv1.Volume) error {
-		if volume.GetFullCopyCount() < minCount {
+		if volume.FullCopyCount != nil {
+			knownTime = c.now
+		}
+		if volume.MinFullCopyCount < minCount || c.now-knownTime > maxUnknownTime {
 			return fmt.Errorf("expected a full_copy_count of at least %d: %v", minCount, volume)
 		}
 		return nil
