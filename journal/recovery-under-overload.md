@@ -58,6 +58,11 @@ After the region's loss, one node got `network_slow` for a local round trip of 6
 
 A node now reports the mean wait in its loop's queue, and twice that does not count toward `network_slow`. It still counts as the delay for which the node sheds a part of its load. The cost is that a real delay of the network must exceed that allowance too. `TestBacklogOfEventLoopIsNoSlowNetwork` shows the verdict without the change.
 
+## Long pauses of large writers
+An independent test saw pauses of 8 to 11 s at a takeover, with 15 volumes that wrote 1 MiB each on links of 4 MB/s. Without a fault, each of them waits 4.2 to 5.2 s between two replies. The takeover itself ended after 5.0 s, so the pause is the sum of both.
+
+With 32 volumes on links of 2 MB/s, the last volume of a paused owner was writable after 6.3 s in one run. That was not traced.
+
 ## The resigned leader and the stall of 35 s
 Neither of [these observations](fleet-burst.md) was reproduced, and the logs of those runs do not settle them.
 

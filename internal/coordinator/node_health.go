@@ -176,10 +176,10 @@ func (r *region) endProbations(now time.Duration) {
 	}
 }
 
-// hasAlternative reports whether another node of the region has been up recently and is not draining.
+// hasAlternative reports whether another node of the region has been up recently, and is neither draining nor stopping.
 func (n *node) hasAlternative(now time.Duration) bool {
 	return slices.ContainsFunc(n.region.nodes, func(other *node) bool {
-		return other != n && !other.record.IsDraining && now-other.lastUpTime < connectTimeout
+		return other != n && !other.record.IsDraining && !other.isStopping() && now-other.lastUpTime < connectTimeout
 	})
 }
 

@@ -56,6 +56,8 @@ type pollState struct {
 	lastError string
 	// lastUpTime is the last time at which the node was up or lacked only remote nodes, or at which another region heard it.
 	replyTime, lastUpTime, remoteContactTime time.Duration
+	// diskStallTime is that of the last reply with a stalled disk, or 0.
+	diskStallTime time.Duration
 	// groupRequestTime is when the last answered request for the groups' statuses was sent.
 	groupRequestTime                time.Duration
 	isRefreshRequested, isVerifying bool
@@ -192,7 +194,9 @@ func (c *Coordinator) applyStatus(n *node, status *wire.NodeStatus) {
 		c.noteNewProcess(n, now)
 	}
 	c.discountCrashLoops(status.Contacts, now)
-	n.status, n.replyTime = status, now
+	if n.status, n.replyTime = status, now; status.IsDiskStalled && !status.AreFilesMissing {
+		n.diskStallTime = now
+	}
 	c.noteOwnerPositions(status)
 	if !c.isFromRegisteredProcess(n, status) {
 		return

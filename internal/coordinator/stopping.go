@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -59,9 +60,23 @@ func (c *Coordinator) isDelayingStop(g *group, n *node, now time.Duration) bool 
 		isHandingOver := g.record.PreferredOwner == n.record.Name && !g.status.GetIsServing()
 		return isHandingOver && owner.isUp(now) && !owner.isStopping()
 	}
+	if g.isBusy || c.hasStalledMirror(g.record, now) {
+		return true
+	}
 	if !c.findMirrorCandidate(g.record, now).isHealthy(now) {
 		return false
 	}
 	status := c.getStatus(g, now)
-	return g.isBusy || status == nil || status.IsServing && status.IsMirrorComplete
+	// A stall is reported only after 2 s. A handover that it has aborted leaves a new epoch.
+	mayBecomeReady := status == nil || status.IsMirrorUnresponsive || now-g.epochTime < replyTimeout
+	return mayBecomeReady || status.IsServing && status.IsMirrorComplete
+}
+
+// hasStalledMirror reports whether the disk of a present or former mirror is stalled, or has had less
+// than connectTimeout to catch up since. The owner serves meanwhile, and its exit would end that.
+func (c *Coordinator) hasStalledMirror(record *wire.GroupRecord, now time.Duration) bool {
+	return record.NeedsMirrorCopy() && slices.ContainsFunc(record.Followers, func(follower *wire.Follower) bool {
+		n := c.findStore(follower.Member)
+		return n != nil && n.region.name == record.Owner.Region && !n.isStopping() && n.diskStallTime != 0 && now-n.diskStallTime < connectTimeout
+	})
 }

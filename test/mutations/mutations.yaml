@@ -3192,6 +3192,13 @@
     - file: internal/coordinator/health/outlier.go
       old: "delay+2*sample.LoopDelay"
       new: "delay"
+- name: stop-ignores-stalled-mirror
+  rule: A stopping owner serves until its mirror's disk has resumed
+  test: TestStoppingOwnerOutlastsAStallOfItsMirrorsDisk
+  edits:
+    - file: internal/coordinator/stopping.go
+      old: "g.isBusy || c.hasStalledMirror(g.record, now)"
+      new: "g.isBusy"
 - name: region-ignores-returning-standby
   rule: A region stays resyncing while it may get a standby's role back
   test: TestRegionWaitsForStandbyThatGetsItsRoleBack

@@ -7,6 +7,7 @@ import (
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/coordinator"
+	"github.com/epochvol/epochvol/internal/coordinator/health"
 	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -146,5 +147,39 @@ func TestRollingRestartRestoresEveryOwner(t *testing.T) {
 		if count := c.pathCounts["recovery to the same owner"]; count > 0 {
 			c.reportFailure("%d groups stayed on a node during its restart", count)
 		}
+	})
+}
+
+func TestStoppingOwnerOutlastsAStallOfItsMirrorsDisk(t *testing.T) {
+	t.Parallel()
+	for _, stallTime := range []time.Duration{3 * time.Second, 8 * time.Second} {
+		t.Run(stallTime.String(), func(t *testing.T) {
+			runScenario(t, 2, time.Minute, func(c *scenario) {
+				mirror, stopped := c.waitForMirrorCopy(), c.owner.instance
+				c.markRegionImpaired(east, stallTime+lossWindow)
+				c.incrementFor(&mirror.instance.diskStallCount, stallTime)
+				c.task.SleepFor(100 * time.Millisecond)
+				c.terminateNode(c.owner, 2*time.Second)
+				c.waitUntilTrue("the process exits", func() bool { return stopped.isDead })
+				if !c.isOwnedBy(mirror) {
+					c.reportFailure("node %s has stopped before its handover: %s", c.owner.name, describeRecord(c.group.record))
+				}
+			})
+		})
+	}
+}
+
+// The stopping node has less and less to do, so its only peer looks slow beside it.
+func TestOnlyPeerOfAStoppingNodeIsNotSlow(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		mirror, stopped := c.waitForMirrorCopy(), c.owner.instance
+		c.network.isCallLost = func(_ *node, request *wire.NodeRequest) bool { return request.GetSeal() != nil }
+		c.terminateNode(c.owner, 2*time.Second)
+		slowFaults[health.DiskSlow](c, mirror)
+		if c.measureCommits(2 * maxSlowNodeTime); stopped.isDead {
+			c.reportFailure("node %s has stopped before its handover: %s", c.owner.name, describeRecord(c.group.record))
+		}
+		c.network.isCallLost = nil
+		c.waitUntilTrue("the mirror is the owner", func() bool { return c.isOwnedBy(mirror) })
 	})
 }
