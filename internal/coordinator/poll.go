@@ -56,8 +56,7 @@ type pollState struct {
 	lastError string
 	// lastUpTime is the last time at which the node was up or lacked only remote nodes, or at which another region heard it.
 	replyTime, lastUpTime, remoteContactTime time.Duration
-	// diskStallTime is that of the last reply with a stalled disk, or 0.
-	diskStallTime time.Duration
+	diskStall                                diskStall
 	// groupRequestTime is when the last answered request for the groups' statuses was sent.
 	groupRequestTime                time.Duration
 	isRefreshRequested, isVerifying bool
@@ -194,9 +193,10 @@ func (c *Coordinator) applyStatus(n *node, status *wire.NodeStatus) {
 		c.noteNewProcess(n, now)
 	}
 	c.discountCrashLoops(status.Contacts, now)
-	if n.status, n.replyTime = status, now; status.IsDiskStalled && !status.AreFilesMissing {
-		n.diskStallTime = now
+	if status.IsDiskStalled && !status.AreFilesMissing {
+		n.diskStall.noteReport(now)
 	}
+	n.status, n.replyTime = status, now
 	c.noteOwnerPositions(status)
 	if !c.isFromRegisteredProcess(n, status) {
 		return

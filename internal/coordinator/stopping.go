@@ -72,11 +72,34 @@ func (c *Coordinator) isDelayingStop(g *group, n *node, now time.Duration) bool 
 	return mayBecomeReady || status.IsServing && status.IsMirrorComplete
 }
 
-// hasStalledMirror reports whether the disk of a present or former mirror is stalled, or has had less
-// than connectTimeout to catch up since. The owner serves meanwhile, and its exit would end that.
+// hasStalledMirror reports whether a present or former mirror may soon recover from a stall of its disk.
+// The owner serves meanwhile, and its exit would end that.
 func (c *Coordinator) hasStalledMirror(record *wire.GroupRecord, now time.Duration) bool {
 	return record.NeedsMirrorCopy() && slices.ContainsFunc(record.Followers, func(follower *wire.Follower) bool {
 		n := c.findStore(follower.Member)
-		return n != nil && n.region.name == record.Owner.Region && !n.isStopping() && n.diskStallTime != 0 && now-n.diskStallTime < connectTimeout
+		return n != nil && n.region.name == record.Owner.Region && !n.isStopping() && n.diskStall.isAwaited(now)
 	})
+}
+
+// maxAwaitedStallTime is short, since the stopping node keeps its region from failing over,
+// and the groups of a node whose disk stays hung may need that.
+const maxAwaitedStallTime = 10 * time.Second
+
+// diskStall holds the times of the first and the last report of a node's latest stall, or zeros.
+type diskStall struct{ startTime, lastTime time.Duration }
+
+func (s *diskStall) noteReport(now time.Duration) {
+	if !s.isRecent(now) {
+		s.startTime = now
+	}
+	s.lastTime = now
+}
+
+// isRecent includes the time in which the node catches up.
+func (s *diskStall) isRecent(now time.Duration) bool {
+	return s.lastTime != 0 && now-s.lastTime < connectTimeout
+}
+
+func (s *diskStall) isAwaited(now time.Duration) bool {
+	return s.isRecent(now) && s.lastTime-s.startTime < maxAwaitedStallTime
 }

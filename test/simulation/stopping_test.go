@@ -98,6 +98,11 @@ func TestStopTakesABoundedTime(t *testing.T) {
 			c.terminateNode(c.findFollower(wire.Role_ROLE_MIRROR), time.Second)
 			return 3 * time.Second
 		},
+		"the mirror's disk stays hung": func(c *scenario) time.Duration {
+			c.markRegionImpaired(east, untilEnd)
+			c.incrementFor(&c.findFollower(wire.Role_ROLE_MIRROR).instance.diskStallCount, time.Minute)
+			return 18 * time.Second
+		},
 		"no seal arrives": func(c *scenario) time.Duration {
 			c.network.isCallLost = func(_ *node, request *wire.NodeRequest) bool { return request.GetSeal() != nil }
 			return 61 * time.Second
