@@ -15,11 +15,10 @@ A node that holds the snapshot skips that backfill. `AttachBase` gives its repli
 | The store keeps a tree that a base refers to, through a cut to 0 and the deletion of a volume or a replica. The sweep of a dropped prefix waits. | A follower loses a confirmed range without a lost disk. |
 | A cut below a base's state empties the source's replica. Such a source does not unpin its ranges, so no fork needs that cut. | One tree would hold two histories with the same sequences. |
 | A pin is a base only in the source's epoch of the clone's record, or a later one. | A lossless recovery can cut a pending marker, and log it again with the same sequence. |
-| A pin is a base only if no node with a later record has supplied the replica (`copied_record_version`). | That node may have deleted the snapshot, and the pin then lacks blocks. |
+| A pin is a base only if no node has supplied the replica with a later record than the last one known to list the snapshot (`copied_record_version`). | That node may have deleted the snapshot, and the pin then lacks blocks. |
 | A copy that awaits a comparison is no base, and a group with a reference copy is no source. | The clone would inherit a difference without the mark. |
 | A pending clone serves no client. It is complete once the remote prefix is whole and the owner has stored the record. | See below. |
 | A pending clone has no failover with a loss. A blocked recovery deletes it. | A forced promotion serves an empty volume. |
-| A rebuild of the quorum leaves no clone pending. | Only the unreachable owner may know that the clone was served, and the planner would delete it. |
 
 The source's record has no reference to its clones. A deletion therefore waits only while a clone is [pending](bugs/clone-inherits-repairable-corrupt-block.md). The snapshot that a request takes of a live volume stays only while a clone is pending, so that a lagging standby can still attach it.
 

@@ -143,7 +143,9 @@ func (a *application) waitWithProgress(ctx context.Context, timeout time.Duratio
 	if reporter != nil {
 		reporter.Close()
 	}
-	if err != nil {
+	if errors.Is(err, errCloneAbandoned) {
+		return fmt.Errorf("%s: %w", description, err)
+	} else if err != nil {
 		return fmt.Errorf("%s: %w\nThe change is recorded and the cluster continues with it; see `epochvol status`", description, err)
 	}
 	return nil

@@ -443,6 +443,8 @@ func (c *Coordinator) applyGroup(name string, event quorum.Event) error {
 		if g.record != nil {
 			g.epochTime = c.getTime()
 			c.countEpoch(g, record)
+		} else if record.PendingClone != nil && record.Version == 1 {
+			g.epochTime = c.getTime() // The timeouts of its standby start now.
 		}
 		g.floor, g.status, g.standbyFailTime, g.mirrorFailTime = 0, nil, 0, 0
 		g.blockedReason, g.completedCandidate, g.detection = "", nil, nil

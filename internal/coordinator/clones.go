@@ -54,7 +54,8 @@ func (c *Coordinator) planCloneRepair(g *group, status *wire.GroupStatus, edit *
 }
 
 // areCloneReplicasReady reports whether the owner's base is durable, as it is with the record. The
-// mirror and the full witness must have caught up, unless they cannot.
+// mirror, a standby in its chosen region and a witness with the source's copy must have caught up,
+// unless they cannot.
 func (c *Coordinator) areCloneReplicasReady(
 	record *wire.GroupRecord,
 	status *wire.GroupStatus,
@@ -65,9 +66,23 @@ func (c *Coordinator) areCloneReplicasReady(
 		return n.isUp(now) && n.getPeerSilence(record.Owner.Node) < reconciler.WitnessTimeout
 	}
 	awaitsMirror := isReached(record.FindCountedFollower(wire.Role_ROLE_MIRROR)) && !status.IsMirrorSynchronized
-	awaitsWitness := isReached(record.FindFullWitness()) && !status.IsWitnessComplete &&
-		!status.WitnessBackfill.GetIsOutOfSpace()
-	return c.hasStored(c.findStore(record.Owner), record.Revision) && !awaitsMirror && !awaitsWitness
+	standby, witness := record.FindCountedFollower(wire.Role_ROLE_STANDBY), record.FindFullWitness()
+	awaitsStandby := isReached(standby) && standby.Member.Region == record.ChosenStandbyRegion &&
+		c.findStore(standby.Member).isHealthy(now) && !status.IsStandbyComplete && !status.Backfill.GetIsOutOfSpace()
+	awaitsWitness := isReached(witness) && c.holdsCloneSource(record.PendingClone, witness) &&
+		!status.IsWitnessComplete && !status.WitnessBackfill.GetIsOutOfSpace()
+	return c.hasStored(c.findStore(record.Owner), record.Revision) && !awaitsStandby && !awaitsMirror && !awaitsWitness
+}
+
+// holdsCloneSource reports whether the node of follower, which may be nil, has a remote copy of the
+// source of clone that can be its base.
+func (c *Coordinator) holdsCloneSource(clone *wire.PendingClone, follower *wire.Follower) bool {
+	source := c.groups[clone.SourceGroupId]
+	if source == nil || follower == nil || slices.Contains(clone.ExcludedNodes, follower.Member.Node) {
+		return false
+	}
+	original := source.record.FindFollower(follower.Member.Node)
+	return original != nil && original.GetLoadRole() == wire.Role_ROLE_STANDBY
 }
 
 // planCloneAbandonment returns the record that deletes a pending clone whose recovery is blocked,
@@ -89,10 +104,18 @@ func (c *Coordinator) planCloneAbandonment(g *group, cause recoveryCause) *wire.
 	return next
 }
 
+// hasMoveInProgress reports whether the spreading of a clone waits for a move. No node fills the
+// clone meanwhile, so it waits neither for the return to a former owner nor for an unhealthy node.
+func (p *placementBatch) hasMoveInProgress(record *wire.GroupRecord) bool {
+	vacated, preferred := p.coordinator.nodes[record.VacatedNode], p.coordinator.nodes[record.PreferredOwner]
+	isHandingOver := record.IsPreferredForLoad && preferred.isHealthy(p.now) && !preferred.isOnProbation(p.now)
+	return isHandingOver || vacated.isUp(p.now) || record.TargetRegion != ""
+}
+
 // advanceSpreadStep reports whether the present step has ended, or has begun its move.
 func (p *placementBatch) advanceSpreadStep(edit *recordEdit) bool {
 	record := edit.record
-	if record.VacatedNode != "" || record.PreferredOwner != "" || record.TargetRegion != "" {
+	if p.hasMoveInProgress(record) {
 		return false
 	}
 	if record.SpreadStep >= wire.SpreadStep_SPREAD_STEP_LAST_MOVE {

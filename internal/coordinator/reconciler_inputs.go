@@ -101,7 +101,7 @@ func (c *Coordinator) describeReportedGroup(
 		Replicas:             c.decodeReplicas(record, status),
 		IsServing:            status.IsServing,
 		IsSealed:             status.IsSealed,
-		IsPendingClone:       record.PendingClone != nil,
+		IsPendingClone:       record.PendingClone != nil && !record.IsRemotePrefixWhole && !status.IsRemoteHoleClosed,
 		HasLowLag:            time.Duration(status.LagNanoseconds) < maxMoveLag,
 		HasMirrorFailed:      status.IsMirrorUnresponsive && mirror != nil && c.isMirrorFaulty(g, mirror, now),
 		IsReadyToMove:        policy.NeedsSuccessor && c.isReadyToMove(g, now),
@@ -117,6 +117,8 @@ func (c *Coordinator) describeReportedGroup(
 		IsStandbyOverdue:     g.standbyFailTime != 0 && now-g.standbyFailTime >= policy.RebuildDelay,
 		MirrorAbsence:        g.getMirrorAbsence(now),
 	}
+	input.HasStandbyCloneSource = input.IsPendingClone &&
+		c.holdsCloneSource(record.PendingClone, record.FindCountedFollower(replicaset.Standby))
 	for index := range input.Replicas.Replicas {
 		if replica := &input.Replicas.Replicas[index]; replica.MaxEnd > 0 {
 			n := c.nodes[replica.Node]

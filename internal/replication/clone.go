@@ -79,13 +79,22 @@ func (g *group) holdsCloneBase(clone *wire.PendingClone) bool {
 		return false
 	case g.metadata.Record.Epoch < clone.SourceEpoch:
 		return false // A later epoch may have cut the marker, and logged it again with the same sequence.
-	case g.metadata.CopiedRecordVersion > clone.SourceVersion:
+	case g.metadata.CopiedRecordVersion > g.getLastVersionWithSnapshot(clone):
 		return false // The node that supplied the replica may have deleted the snapshot.
 	case slices.Contains(clone.ExcludedNodes, g.engine.options.NodeName):
 		return false
 	default:
 		return g.findSnapshotPin(clone.SnapshotId) == sequence && g.getCompleteEnd() >= sequence
 	}
+}
+
+// getLastVersionWithSnapshot returns the highest version of the source's record that is known to
+// list the snapshot of clone.
+func (g *group) getLastVersionWithSnapshot(clone *wire.PendingClone) uint64 {
+	if record := g.metadata.Record; record.FindSnapshotByID(clone.SnapshotId) != nil {
+		return max(record.Version, clone.SourceVersion)
+	}
+	return clone.SourceVersion
 }
 
 // attachLateBases ends the backfill of each pending clone whose source has caught up on this node.

@@ -4205,7 +4205,7 @@
   test: TestCopyMadeAfterSnapshotDeletionIsNoBase
   edits:
     - file: internal/replication/clone.go
-      old: "case g.metadata.CopiedRecordVersion > clone.SourceVersion:"
+      old: "case g.metadata.CopiedRecordVersion > g.getLastVersionWithSnapshot(clone):"
       new: "case false:"
 - name: pending-clone-served
   rule: A pending clone serves no client
@@ -4278,6 +4278,27 @@
     - file: internal/coordinator/reconciler/standby_node.go
       old: "return p.IsPendingClone &&"
       new: "return false &&"
+- name: clone-awaits-lost-region
+  rule: A pending clone moves its standby out of a region that cannot hold it
+  test: TestCloneIsServedAfterLossOfStandbyRegion
+  edits:
+    - file: internal/coordinator/reconciler/standby_region.go
+      old: " || p.mustCloneChangeStandbyRegion(t)"
+      new: ""
+- name: later-record-refuses-base
+  rule: A pin is a base while the source's record lists its snapshot
+  test: TestSuccessiveClonesAreServedBehindCutLink
+  edits:
+    - file: internal/replication/clone.go
+      old: "return max(record.Version, clone.SourceVersion)"
+      new: "return clone.SourceVersion"
+- name: spreading-awaits-former-owner
+  rule: The fill of a clone does not wait for a former owner
+  test: TestClonesAreFilledAfterNodeFailureDuringTheirSpreading
+  edits:
+    - file: internal/coordinator/clones.go
+      old: "return isHandingOver || "
+      new: "return isHandingOver || preferred != nil || "
 - name: clone-awaits-unreachable-witness
   rule: A pending clone awaits no follower that its owner cannot reach
   test: TestCloneDoesNotAwaitUnreachableWitness

@@ -92,13 +92,14 @@ func (b *Batch) DecideOwnerSpread(record *wire.GroupRecord) (SpreadDecision, str
 	return SpreadVacate, owner.record.Name
 }
 
-// countLeavingOwners returns the number of groups that n owns and is about to hand over.
+// countLeavingOwners returns the number of groups that n owns and is about to hand over. It omits
+// the returns to a former owner, which may be down.
 func (n *candidate) countLeavingOwners() int64 {
 	if n.leavingOwnerCount == nil {
 		n.leavingOwnerCount = new(int64)
 		for _, g := range n.groups {
 			if record := g.record; record.Owner.Node == n.record.Name &&
-				(record.PreferredOwner != "" || record.VacatedNode == n.record.Name) {
+				(record.IsPreferredForLoad || record.VacatedNode == n.record.Name) {
 				*n.leavingOwnerCount++
 			}
 		}

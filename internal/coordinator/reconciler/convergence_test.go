@@ -65,9 +65,19 @@ func checkTransaction(previous, next replicaset.Set, isRegionDown bool) error {
 
 func TestRandomChangesAreSafeAndConverge(t *testing.T) {
 	t.Parallel()
+	checkRandomChanges(t, func(*fixture) {})
+}
+
+func TestRandomChangesOfPendingCloneAreSafeAndConverge(t *testing.T) {
+	t.Parallel()
+	checkRandomChanges(t, func(f *fixture) { f.IsPendingClone, f.EpochAge = true, WitnessTimeout })
+}
+
+func checkRandomChanges(t *testing.T, prepareFixture func(*fixture)) {
 	const seedCount, changeCount, maxPlanCount = 5000, 16, 16
 	for seed := range uint64(seedCount) {
 		f, random := newFixture(), rand.New(rand.NewPCG(seed, 0))
+		prepareFixture(f)
 		var history [][]string
 		for planIndex := 0; ; planIndex++ {
 			f.IsStandbyOverdue = false

@@ -55,8 +55,10 @@ type Group struct {
 
 	// IsServing and IsSealed are reported by the owner.
 	IsServing, IsSealed bool
-	// IsPendingClone means that no client is served until a remote copy is complete.
+	// IsPendingClone means that no client is served, because no remote copy is complete yet.
 	IsPendingClone bool
+	// HasStandbyCloneSource means that the node of that clone's standby has a copy of its source.
+	HasStandbyCloneSource bool
 	// HasLowLag means that another region holds all but a short tail of the log.
 	HasLowLag bool
 	// HasMirrorFailed means that the owner cannot use its counted mirror, through no fault of its own.

@@ -52,6 +52,7 @@ func (p *planner) computeRemoteTarget() remoteTarget {
 	p.fillSharedWitness(&target)
 	target.witness.Holder = p.chooseWitnessCopy(target)
 	target.spare.Holder = p.chooseSpare(target)
+	p.reportBlockedClone(target)
 	return target
 }
 

@@ -112,12 +112,13 @@ func (p *planner) chooseStandbyInWitnessRegion(t remoteTarget) *replicaset.Assig
 		return nil
 	}
 	isOverdue := p.IsStandbyOverdue && !p.canRebuildInRegion(t) && !p.isMirrorCopyUrgent()
-	if !isOverdue && p.getNode(t.getListedStandby()).Region == node.Region {
+	isUrgent := isOverdue || p.mustCloneChangeStandbyRegion(t)
+	if !isUrgent && p.getNode(t.getListedStandby()).Region == node.Region {
 		return nil
 	}
 	isReverted := p.canRevertMove(t) || p.canRevertReturn(t)
 	isRequested := p.Policy.MoveRegion == node.Region || p.Policy.PrefersWitnessRegion && p.findReplica(t.standby.Holder).IsCaughtUp()
-	if !isOverdue && !isRequested && !isReverted && !p.canReturnStandby(t) {
+	if !isUrgent && !isRequested && !isReverted && !p.canReturnStandby(t) {
 		return nil
 	}
 	name := node.Node
@@ -126,6 +127,9 @@ func (p *planner) chooseStandbyInWitnessRegion(t remoteTarget) *replicaset.Assig
 		name = formerName
 	} else if !canHoldCopy {
 		name = p.chooseCopyNodeBeside(node)
+	}
+	if p.isUnusableForClone(p.cluster.GetNode(name)) {
+		return nil
 	}
 	destination := p.createAssignment(name, replicaset.Standby)
 	former := p.findReplica(t.standby.Holder)

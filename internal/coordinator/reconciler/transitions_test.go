@@ -139,6 +139,21 @@ func TestStandbyRegionTransitions(t *testing.T) {
 		{"cut link", func(f *fixture) {
 			f.isCutOff["west-1"], f.IsStandbyOverdue, f.IsDegraded = true, true, true
 		}, []string{"reassign north-1 optional-standby, reassign west-1 witness"}},
+		{"pending clone behind a cut link", func(f *fixture) {
+			f.IsPendingClone, f.EpochAge, f.isCutOff["west-1"] = true, WitnessTimeout, true
+			f.Policy.MoveRegion = "west"
+		}, []string{exchange, "wait"}},
+		{"pending clone awaits the relay", func(f *fixture) {
+			f.IsPendingClone, f.EpochAge, f.isCutOff["west-1"], f.HasStandbyCloneSource = true, WitnessTimeout, true, true
+			f.getReplica("west-1").Progress.IsComplete = false
+		}, []string{"wait"}},
+		{"pending clone without a relay", func(f *fixture) {
+			f.IsPendingClone, f.EpochAge, f.isCutOff["west-1"], f.HasStandbyCloneSource = true, f.Policy.NodeTimeout, true, true
+		}, []string{exchange}},
+		{"pending clone without a usable region", func(f *fixture) {
+			f.IsPendingClone, f.EpochAge, f.isCutOff["west-1"], f.isCutOff["north-1"] = true, WitnessTimeout, true, true
+			f.getReplica("west-1").Progress.IsComplete = false
+		}, []string{"blocked west-1"}},
 		{"link stays cut", func(f *fixture) {
 			addOptionalStandby(f)
 			f.isCutOff["west-1"] = true
