@@ -16,6 +16,10 @@ import (
 // BaseSequence is the sequence of each block of a base.
 const BaseSequence Sequence = 1
 
+// maxSourceStateCount bounds the states of one replica that bases retain, as maxPinCount does its
+// pins. Each can add a version of a block, and all those versions must fit in one page.
+const maxSourceStateCount = 1024
+
 // baseSource is a state on which a base depends.
 type baseSource struct {
 	group    GroupID
@@ -24,7 +28,8 @@ type baseSource struct {
 
 // AttachBase gives group the range (0, BaseSequence], which holds volumes as source had them at
 // sequence. The replica must lack that range. sequence must be a pin of source, in its first range
-// and at or below its horizon. Otherwise AttachBase changes nothing and returns ErrNotRetained.
+// and at or below its horizon. Otherwise, or if bases retain maxSourceStateCount other states of
+// source, AttachBase changes nothing and returns ErrNotRetained.
 func (s *Store) AttachBase(group, source GroupID, sequence Sequence, volumes []VolumeID) error {
 	m := mutation{
 		kind: mutationAttachBase, group: group, sequence: sequence, argument: uint64(source),
@@ -32,11 +37,33 @@ func (s *Store) AttachBase(group, source GroupID, sequence Sequence, volumes []V
 	}
 	s.mutex.Lock()
 	err := checkBaseSource(s.replicas[source], &m)
+	if err == nil {
+		err = s.addSourceState(s.replicas[source], sequence)
+	}
 	s.mutex.Unlock()
 	if err == nil {
 		s.addMutation(m)
 	}
 	return err
+}
+
+// addSourceState adds sequence to source.sourceStates, unless that would exceed maxSourceStateCount.
+// The caller holds Store.mutex.
+func (s *Store) addSourceState(source *replica, sequence Sequence) error {
+	if slices.Contains(source.sourceStates, sequence) {
+		return nil
+	}
+	if len(source.sourceStates) == 0 || len(source.sourceStates) >= maxSourceStateCount {
+		source.sourceStates = s.listSourceStates(source.group)
+	}
+	if slices.Contains(source.sourceStates, sequence) {
+		return nil
+	}
+	if count := len(source.sourceStates); count >= maxSourceStateCount {
+		return fmt.Errorf("attach base: bases retain stateCount=%d states of source=%d: %w", count, source.group, ErrNotRetained)
+	}
+	source.sourceStates = append(source.sourceStates, sequence)
+	return nil
 }
 
 // ReleaseBase ends the fallback to the base. The replica must have each version that a scan of
@@ -145,17 +172,23 @@ func (r *replica) applyBaseMutation(m *mutation, replicas map[GroupID]*replica) 
 	}
 }
 
-// findLastSourceSequence returns the highest sequence of group on which a base depends, or 0.
-// The caller holds Store.mutex.
-func (s *Store) findLastSourceSequence(group GroupID) (last Sequence) {
+// listSourceStates returns the sorted sequences of group on which a base depends. The caller holds
+// Store.mutex.
+func (s *Store) listSourceStates(group GroupID) (sequences []Sequence) {
 	for _, r := range s.replicas {
 		for _, source := range r.baseSources {
 			if source.group == group {
-				last = max(last, source.sequence)
+				sequences = append(sequences, source.sequence)
 			}
 		}
 	}
-	return last
+	slices.Sort(sequences)
+	return slices.Compact(sequences)
+}
+
+// findLastSourceSequence returns the last of listSourceStates, or 0.
+func (s *Store) findLastSourceSequence(group GroupID) Sequence {
+	return slices.Max(append(s.listSourceStates(group), 0))
 }
 
 // extendCutBelowBase makes the cut m empty the replica r if it would end below a state that a base

@@ -41,6 +41,8 @@ type replica struct {
 	// indexPosition is the last mutation that a reader can see only through the index.
 	resetPosition, indexPosition Position
 	baseProgress                 baseProgress
+	// sourceStates is empty, or includes each result of Store.listSourceStates for this replica.
+	sourceStates []Sequence
 
 	// The following fields belong to the applied state.
 

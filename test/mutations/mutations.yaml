@@ -4306,6 +4306,14 @@
     - file: internal/coordinator/clones.go
       old: " < reconciler.WitnessTimeout"
       new: " > -reconciler.WitnessTimeout"
+- name: unbounded-source-states
+  rule: The versions of a block that bases retain fit in one page
+  package: ./internal/store
+  test: TestBasesOfDistinctStatesFitInOnePage
+  edits:
+    - file: internal/store/base.go
+      old: "count >= maxSourceStateCount {"
+      new: "count < 0 {"
 - name: base-overwrite-is-free
   rule: An overwrite of a block that a base needs is growth
   package: ./internal/store

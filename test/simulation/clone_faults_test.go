@@ -167,7 +167,7 @@ func TestSynchronousCloneAwaitsItsChosenStandbyRegion(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		c.prepareSlowFills()
 		request := c.newCloneRequest("copy")
-		request.Mode, request.StandbyRegion = "sync", regionNames[c.witness.region]
+		request.Mode, request.RemoteCopies, request.StandbyRegion = "sync", 2, regionNames[c.witness.region]
 		clone := c.startClone(request)
 		c.requireSuccess(c.checkClonesEnded(clone))
 		if ranges := c.witness.instance.getReplica(clone).Ranges; ranges[0].End == 0 {
@@ -181,7 +181,7 @@ func TestSynchronousCloneOfAsynchronousSourceAwaitsNoCopy(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		c.prepareSlowFills()
 		request := c.newCloneRequest("copy")
-		request.Mode = "sync"
+		request.Mode, request.RemoteCopies = "sync", 2
 		c.requireServedWithin(5*time.Second, c.startClone(request))
 	})
 }
