@@ -7,6 +7,7 @@ import (
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/capacity"
+	"github.com/epochvol/epochvol/internal/coordinator/placement"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -139,11 +140,11 @@ func TestEvictedMirrorCopyReturnsOnceItFitsWithAMargin(t *testing.T) {
 		c.fillNodeExactly(mirror, capacity.EvictionLimit)
 		c.waitUntilTrue("the record has no mirror copy", func() bool { return !c.hasMirrorCopy() })
 		c.task.SleepFor(5 * time.Second)
-		c.trimFillerBelow(mirror, 0, capacity.FurtherCopyLimit+1)
+		c.trimFillerBelow(mirror, 0, placement.MirrorCopyLimit+1)
 		if c.task.SleepFor(20 * time.Second); c.hasMirrorCopy() {
-			c.reportFailure("the copy was rebuilt above %d%%", capacity.FurtherCopyLimit)
+			c.reportFailure("the copy was rebuilt above %d%%", placement.MirrorCopyLimit)
 		}
-		c.trimFillerBelow(mirror, 1<<20, capacity.FurtherCopyLimit)
+		c.trimFillerBelow(mirror, 1<<20, placement.MirrorCopyLimit)
 		c.waitUntilMirrorComplete()
 	})
 }

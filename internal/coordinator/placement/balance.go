@@ -79,6 +79,7 @@ func (f *Fleet) SelectDepartures(now time.Duration, observer Observer) map[uint6
 			s.relieveNode(s.candidates[n.record.Name])
 		}
 	}
+	s.makeRoomForMirrors()
 	s.reviewGroups()
 	return s.selected
 }
@@ -159,7 +160,11 @@ func (b *Batch) FindDestination(record *wire.GroupRecord, name string, role wire
 	if role == RoleOwner {
 		return b.FindSuccessor(record, false)
 	}
-	destination := b.findSpareNode(Request{Record: record, Owner: record.Owner.Node, Region: region, Role: role})
+	request := Request{Record: record, Owner: record.Owner.Node, Region: region, Role: role}
+	if role == wire.Role_ROLE_MIRROR && record.FindCountedFollower(role).GetHoldsCopy() {
+		return cmp.Or(b.FindMirrorCopyNode(request), b.findSpareNode(request))
+	}
+	destination := b.findSpareNode(request)
 	// A second remote copy starts only below a lower limit than a standby's, and a synchronous group needs it.
 	needsWitnessCopy := record.FindFullWitness().GetMember().GetNode() == name && record.HasSynchronousVolume()
 	if destination != "" && needsWitnessCopy && !b.CanStoreFurtherCopy(destination, record) {

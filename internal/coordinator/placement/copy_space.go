@@ -9,6 +9,10 @@ import (
 // mirrors by itself. A second remote copy is evicted by the reconciler, for a claim of shortages.go.
 // journal/copy-priorities.md gives the reasons.
 
+// MirrorCopyLimit is the fill up to which a mirror's copy starts. It is as near to the eviction as growth
+// permits, since the documented disk size leaves a node 2 points below it, which is one volume.
+const MirrorCopyLimit = capacity.EvictionLimit - 1
+
 // copyBytes is the size of the copies that a node may have to give up, once they are complete.
 type copyBytes struct {
 	// secondMirrorBytes is the part of mirrorBytes whose groups have no remote copy.
@@ -55,20 +59,22 @@ func (b *Batch) CountMirrorCopy(name string, record *wire.GroupRecord) {
 }
 
 // CanStartMirrorCopy reports whether the node called name, which must have a status, stays within
-// capacity.FurtherCopyLimit with a mirror's copy of the group of record. A group's second copy may
+// MirrorCopyLimit with a mirror's copy of the group of record. A group's second copy may
 // count on the eviction of other mirrors' third ones.
 func (b *Batch) CanStartMirrorCopy(name string, record *wire.GroupRecord) bool {
-	n, load := b.candidates[name], b.fleet.GetGroupLoad(record.Id)
-	if b.fleet.groups[record.Id] != nil && load.MeasuredCount == 0 {
-		return false
-	}
-	assigned := b.sumCopyBytes(n)
+	isMeasured := b.fleet.groups[record.Id] == nil || b.fleet.GetGroupLoad(record.Id).MeasuredCount > 0
+	return isMeasured && b.getSpareMirrorBytes(b.candidates[name], record) >= 0
+}
+
+// getSpareMirrorBytes returns by how much n would stay below MirrorCopyLimit with that copy. It can be negative.
+func (b *Batch) getSpareMirrorBytes(n *candidate, record *wire.GroupRecord) int64 {
+	load, assigned := b.fleet.GetGroupLoad(record.Id), b.sumCopyBytes(n)
 	otherBytes := max(int64(n.Status.LiveBytes), n.getAssignedBytes())
 	mirrorBytes := max(int64(n.Status.MirrorCopyBytes), assigned.mirrorBytes+load.DataBytes)
 	if !b.hasRemoteCopy(record) && load.DataBytes > 0 {
 		mirrorBytes = assigned.secondMirrorBytes + load.DataBytes
 	}
-	return uint64(otherBytes+mirrorBytes) <= capacity.FurtherCopyLimit.GetBytes(n.Status.CapacityBytes)
+	return int64(MirrorCopyLimit.GetBytes(n.Status.CapacityBytes)) - otherBytes - mirrorBytes
 }
 
 // FindMirrorCopyNode returns an eligible node for which CanStartMirrorCopy holds, or "".

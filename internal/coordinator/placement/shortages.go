@@ -67,7 +67,7 @@ func (b *Batch) hasOnlyOwnerCopy(record *wire.GroupRecord) bool {
 func (b *Batch) findNodeToClaim(request Request, previous *node) *node {
 	limit := capacity.CopyLimit
 	if request.Role == wire.Role_ROLE_MIRROR {
-		limit = capacity.FurtherCopyLimit
+		limit = MirrorCopyLimit
 	}
 	var best, fallback *node
 	var bestFill float64
