@@ -28,6 +28,6 @@ A wrong guess was that a claim needs only the existing eviction. The model showe
 
 ## Exceptions
 - A synchronous volume keeps its witness's copy in the third region, since [its flushes rely on it](bugs/synchronous-volume-loses-second-copy.md).
-- A mirror goes only to a node that its owner has contact with. In a region of more than nine nodes that is not every node, and no mirror moves to make room for another.
+- A mirror goes only to a node that its owner has contact with. In a region of more than nine nodes that is not every node.
 - A volume at home with one local copy gets no mirror's copy for a lost standby, [by its setting](replica-policy.md#a-mirror-after-a-failover).
 - A volume that writes more than its share of the witness's link stays `degraded`.

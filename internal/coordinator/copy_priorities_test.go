@@ -147,3 +147,56 @@ func TestEveryVolumeReachesTheCopiesThatFit(t *testing.T) {
 		}
 	}
 }
+
+func TestFullNodeEvictsSynchronousWitnessCopyOnlyOfAnOwnerOfThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	for _, isUpgraded := range []bool{false, true} {
+		s := newSpaceModel(newFleetModel(t, 1))
+		s.volumes["db"] = &modelVolume{load: placement.Load{GroupCount: 1, DataBytes: 1 << 30}}
+		runModelCommand(s.fleetModel, (*Coordinator).CreateVolumes, &epochvolv1.CreateVolumesRequest{
+			Names: []string{"db"}, Region: "east", StandbyRegion: "west", SizeBytes: 1 << 30, Mode: modeSync,
+		})
+		s.runFor(10 * time.Second)
+		s.editStatus = func(n *modelNode, status *wire.NodeStatus) {
+			if s.describeCopies(n, status); isUpgraded {
+				status.GroupReport = &wire.GroupReport{Copies: &wire.CopyReport{}}
+			}
+			if n.region == "north" && s.now > 80*time.Second {
+				status.LiveBytes = capacity.GrowthLimit.GetBytes(status.CapacityBytes)
+			}
+		}
+		s.runFor(30 * time.Second)
+		if hasCopy := s.coordinator.listGroups()[0].record.FindFullWitness() != nil; hasCopy != isUpgraded {
+			t.Errorf("hasCopy=%t beside an owner with isUpgraded=%t", hasCopy, isUpgraded)
+		}
+	}
+}
+
+// Only the owner's node has room for the evicted copy of its mirror.
+func TestOtherCopiesMoveToMakeRoomForAMirror(t *testing.T) {
+	t.Parallel()
+	s := newFilledSpaceModel(t, 82, copySettings{2, 1})
+	for _, n := range s.listNodes("east") {
+		// Each node's capacity follows from what it holds.
+		var storedBytes uint64
+		for _, record := range s.listCopies(n.name) {
+			storedBytes += s.getSizeBytes(record)
+		}
+		fill := map[string]float64{"east-000": 0.7, "east-001": 0.855, "east-002": 0.875}[n.name]
+		n.capacityBytes = int64(float64(storedBytes) / fill)
+	}
+	for _, record := range s.listCopies("east-002") {
+		if record.FindFollower("east-002").GetHoldsCopy() && record.Owner.Node == "east-000" {
+			s.findCopy(record, "east-002").isEvicted = true
+			s.volumes[record.Volumes[0].Name].load.DataBytes += modelCapacityBytes / 100
+			break
+		}
+	}
+	s.runFor(time.Minute)
+	for _, g := range s.coordinator.listGroups() {
+		if localCount, _ := s.countCopies(g.record); localCount != 2 {
+			t.Errorf("volume %s on node %s has no mirror's copy", g.record.Volumes[0].Name, g.record.Owner.Node)
+		}
+	}
+	s.expectNoChange()
+}

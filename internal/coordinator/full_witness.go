@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/wire"
@@ -13,6 +14,13 @@ import (
 
 // witnessEvictionInterval lets a full node free one witness's copy before it gives up the next.
 const witnessEvictionInterval = 3 * time.Second
+
+// limitsGrowthToWitness reports whether owner, which may be nil, refuses the new blocks that a synchronous
+// group's witness has no room for. 77829a80 relies on the eviction of that copy, and reports no copies.
+func limitsGrowthToWitness(owner *node) bool {
+	return owner == nil || owner.report.copies != nil ||
+		!slices.ContainsFunc(owner.report.statuses, (*wire.GroupStatus).GetIsServing) // It may not have reported yet.
+}
 
 // recordWitnessEviction starts witnessEvictionInterval if next takes the copy from the witness of previous.
 func (c *Coordinator) recordWitnessEviction(previous, next *wire.GroupRecord, now time.Duration) {

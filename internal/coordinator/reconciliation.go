@@ -14,6 +14,7 @@ import (
 // them.
 func (c *Coordinator) reconcileFollowers(g *group, status *wire.GroupStatus, edit *recordEdit, p *placementBatch) {
 	view, input := p.createView(edit), c.describeReportedGroup(g, edit.record, status, p.now)
+	input.Policy.IsSynchronous = input.Policy.IsSynchronous && limitsGrowthToWitness(c.nodes[g.record.Owner.Node])
 	releases := reconciler.SelectReleases(input, view)
 	input.Replicas = edit.applyActions(input.Replicas, releases.Actions...)
 	if releases.Floor >= reconciler.FloorConfirmed {
