@@ -8,6 +8,7 @@ import (
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/coordinator"
+	"github.com/epochvol/epochvol/internal/coordinator/placement"
 	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -60,10 +61,13 @@ func TestOwnerLeavesItsNodeThroughTheMirror(t *testing.T) {
 		},
 		"drain in a region too full for mirror copies": func(c *scenario) {
 			for _, n := range c.nodes[:c.nodesPerRegion] {
-				c.fillNodeExactly(n, capacity.FurtherCopyLimit)
+				c.fillNodeExactly(n, placement.MirrorCopyLimit)
 			}
 			c.commitLocalCopies(1) // At this fill an existing copy would stay, but no new one starts.
 			c.task.SleepFor(15 * time.Second)
+			for _, n := range c.nodes[:c.nodesPerRegion] {
+				c.fillNodeExactly(n, placement.MirrorCopyLimit) // The store has freed that copy and some of its index.
+			}
 			c.commitLocalCopies(2)
 			c.task.SleepFor(5 * time.Second)
 			c.waitUntilMirrorCompleteIs(false)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/capacity"
+	"github.com/epochvol/epochvol/internal/coordinator/placement"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -13,7 +14,7 @@ import (
 func (c *scenario) leaveRoomOnlyForSuccessor() {
 	for _, n := range c.listNodesOfRegion(east) {
 		if n != c.owner {
-			c.fillNodeExactly(n, capacity.FurtherCopyLimit)
+			c.fillNodeExactly(n, placement.MirrorCopyLimit)
 		}
 	}
 	c.fillNodeExactly(c.findFollower(wire.Role_ROLE_MIRROR), capacity.LastResortLimit)
