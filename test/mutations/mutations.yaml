@@ -4216,7 +4216,7 @@
       new: ""
 - name: clone-without-remote-copy
   rule: A clone is complete only once another region holds its data
-  test: TestLaggingStandbyAttachesBaseLater
+  test: TestCloneIsServedIfItsRequestedRegionIsCutOff
   edits:
     - file: internal/coordinator/clones.go
       old: " && edit.record.IsRemotePrefixWhole &&"
