@@ -160,7 +160,8 @@ type group struct {
 	// These are this coordinator's last successful verifications, which planRecord stores.
 	verifiedStandby, verifiedMirror, verifiedWitness *wire.VerifiedStandby
 
-	nextMirror nextMirrorState
+	nextMirror    nextMirrorState
+	learnerStatus learnerStatus
 	// verifiedEpoch is the epoch whose owner those followers have matched.
 	verifiedEpoch uint64
 	// mismatch is the last comparison that found a difference.

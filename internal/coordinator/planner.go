@@ -137,8 +137,10 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 		if !status.IsServing {
 			g.blockedReason = c.describeLeaseWait(g.record)
 		}
-		if next := c.planSlowMirror(g.record, placement); next != nil {
-			changed, transactions = append(changed, g), append(transactions, createGroupPut(next))
+		if next, isHandled := c.planMirrorChange(g, status, placement); isHandled {
+			if next != nil {
+				changed, transactions = append(changed, g), append(transactions, createGroupPut(next))
+			}
 			continue
 		}
 		if handover := c.planSlowOwnerHandover(g, placement); handover != nil {

@@ -207,5 +207,5 @@ func (c *Coordinator) isMirrorFaulty(g *group, n *node, now time.Duration) bool 
 		return true
 	}
 	isOwnerHeard := now-c.nodes[g.record.Owner.Node].remoteContactTime < contactTimeout
-	return isOwnerHeard && now-g.mirrorFailTime >= mirrorTimeout
+	return isOwnerHeard && g.statusTime-g.mirrorFailTime >= mirrorTimeout // The last status outlives its owner.
 }

@@ -9,75 +9,9 @@ import (
 
 	"github.com/epochvol/epochvol/internal/coordinator/health"
 	"github.com/epochvol/epochvol/internal/eventloop"
-	"github.com/epochvol/epochvol/internal/replicaset"
-	"github.com/epochvol/epochvol/internal/wire"
 )
 
 // This file holds what follows from the verdicts of node_health.go.
-
-// planSlowMirror returns the next record if a slow node is to lose or to get the mirror's role, and otherwise nil.
-// Without a mirror, one disk has the last writes, and the owner's failure blocks the group. A mirror answers
-// from memory, so one with a slow disk delays no write. It has the role while no other node can.
-func (c *Coordinator) planSlowMirror(record *wire.GroupRecord, p *placementBatch) *wire.GroupRecord {
-	mirror, edit := record.FindCountedFollower(wire.Role_ROLE_MIRROR), recordEdit{record: record}
-	if mirror == nil {
-		n := p.findSlowMirrorNode(record)
-		if n == nil || p.hasHealthyMirrorNode(record) {
-			return nil
-		}
-		assignment := replicaset.Assignment{Member: replicaset.DecodeMember(n.getMember()), Role: replicaset.Mirror}
-		if record.FindFollower(n.record.Name).GetHoldsCopy() {
-			assignment.Content = replicaset.Full
-		}
-		edit.applyAction(replicaset.AddCounted, assignment)
-		return edit.record
-	}
-	// The owner must first acknowledge the verdict. Its last status stays valid for replyTimeout after
-	// a crash, and retiring the mirror in that interval would prevent the mirror's promotion.
-	n := c.findStore(mirror.Member)
-	if !n.isSlow() || !c.findStore(record.Owner).hasAppliedRevision(n.revision) {
-		return nil
-	}
-	if n.hasOnlySlowDisk() && !p.hasHealthyMirrorNode(record) {
-		return nil
-	}
-	edit.retireMirror(mirror)
-	return edit.record
-}
-
-// hasHealthyMirrorNode reports whether the reconciler has a node for the mirror of record.
-func (p *placementBatch) hasHealthyMirrorNode(record *wire.GroupRecord) bool {
-	owner := p.coordinator.nodes[record.Owner.Node]
-	return slices.ContainsFunc(owner.region.nodes, func(n *node) bool {
-		return n.record.Name != record.VacatedNode && p.isEligible(n, owner, wire.Role_ROLE_MIRROR, nil)
-	})
-}
-
-func (n *node) hasOnlySlowDisk() bool { return health.Cause(n.record.SlowCause) == health.DiskSlow }
-
-// findSlowMirrorNode returns a node with a slow disk that the owner of record could use as its mirror, or nil.
-func (p *placementBatch) findSlowMirrorNode(record *wire.GroupRecord) *node {
-	owner := p.coordinator.nodes[record.Owner.Node]
-	if !p.coordinator.options.Cluster.Replication.Mirror || record.FindLearner(wire.Role_ROLE_MIRROR) != nil {
-		return nil
-	}
-	for _, n := range owner.region.nodes {
-		if n == owner || !n.hasOnlySlowDisk() || !n.isUp(p.now) || n.isStopping() || isLeaving(record, n) {
-			continue
-		}
-		entry := record.FindFollower(n.record.Name)
-		isFree := entry == nil || entry.Role == wire.Role_ROLE_MIRROR && entry.Member.StoreId == n.record.StoreId
-		if isFree && p.CanMirrorOwner(n.record.Name, owner.record.Name) {
-			return n
-		}
-	}
-	return nil
-}
-
-// hasAppliedRevision reports whether n, which may be nil, has acknowledged the quorum's revision.
-func (n *node) hasAppliedRevision(revision int64) bool {
-	return n != nil && n.status.GetRevision() >= revision
-}
 
 // planSlowOwnerHandover returns the recovery that takes g from a slow owner, or nil. An owner that
 // still works keeps g if the mirror's node needs that space for the logs of absent standbys.

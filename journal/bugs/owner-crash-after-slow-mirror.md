@@ -6,7 +6,7 @@
 
 **Cause.** A slow mirror was retired although no node could replace it. Nothing then proved that the remote followers had every acknowledged write. A slow owner that handed its volume over left no mirror either.
 
-**Fix, for a slow disk.** Such a node keeps or gets the role while no healthy node can (`planSlowMirror`). A mirror answers from memory, so commits stay within twice their usual time, as the existing test requires.
+**Fix, for a slow disk.** Such a node keeps or gets the role while no healthy node can (`coordinator/mirror_replacement.go`). A mirror answers from memory, so commits stay within twice their usual time, as the existing test requires.
 
 **The same for the other two causes was built, and undone.** A write then waits for the slow mirror or for a remote follower.
 

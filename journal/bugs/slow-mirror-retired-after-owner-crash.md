@@ -13,10 +13,14 @@
 | 2 | 5.21 s | From 3.28 s | From 5.26 s |
 | 3 | 5.57 s | 3.28 to 5.78 s | 5.53 to 5.78 s |
 
-**What remains.** An owner that crashes after its acknowledgement leaves no synchronized mirror until the replacement is synchronized. That took at most 0.5 s with a third node. [With two nodes](owner-crash-after-slow-mirror.md) it can last as long as the verdict.
+**The same mistake, without a verdict.** An independent test of the core stalled a mirror's disk for 3 to 4 s, and killed the owner 0.3 to 0.6 s later. In 5 of 11 runs the volume stayed blocked. The dead owner's last status called the mirror unresponsive, and the controller let that status age into the timeout of 2 s. A live owner left a gap of about 0.5 s too, until the replacement was synchronized.
+
+**Second fix** (`coordinator/mirror_replacement.go`). The timeout now runs between two statuses. And a mirror that could still be sealed is replaced through a learner: it stays counted until the owner has reported twice with that learner. So one counted mirror is synchronized at every moment. A dead mirror is still replaced at once, since it proves nothing. `TestOwnerCrashDuringReplacementOfMirrorIsTakenOver` failed in 7 of its 11 cases before.
+
+**Cost.** One more change of the record, and up to about a second in which commits still wait for that mirror or for a remote follower.
+
+**What remains.** Without a third node there is [no replacement](owner-crash-after-slow-mirror.md). That includes a mirror whose disk hangs for over 5 s.
 
 **Rejected on paper.** A shorter limit on the age of the status only narrows the interval. Waiting for the next report of all groups adds up to 1 s to each retirement.
-
-**Not tried.** Counting the slow mirror until a replacement has caught up would shorten the remaining interval.
 
 **Test.** `TestSlowMirrorIsPromotedIfOwnerCrashesBeforeVerdict` fails without the fix in 6 of its 8 cases with seed 0.

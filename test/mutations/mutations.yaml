@@ -493,7 +493,7 @@
   rule: A slow mirror is retired only after its owner has acknowledged the verdict
   test: TestSlowMirrorIsPromotedIfOwnerCrashesBeforeVerdict
   edits:
-    - file: internal/coordinator/slow_nodes.go
+    - file: internal/coordinator/mirror_replacement.go
       old: "return n != nil && n.status.GetRevision() >= revision"
       new: "return true"
 - name: commit-to-missing-files
@@ -5621,6 +5621,13 @@
     - file: internal/coordinator/next_mirror.go
       old: "(!status.IsLearnerReady || g.needsNextMirrorComparison())"
       new: "!status.IsLearnerReady"
+- name: mirror-replaced-in-one-step
+  rule: A mirror that answers stays counted until the owner has started its replacement
+  test: TestOwnerCrashDuringReplacementOfMirrorIsTakenOver
+  edits:
+    - file: internal/coordinator/mirror_replacement.go
+      old: "if learner == nil && isSealable {"
+      new: "if false {"
 - name: witness-released-beside-lost-standby
   rule: A witness keeps its ranges once it knows that the standby's store is lost
   test: TestWitnessRefusesReleaseOnceTheStandbyStoreIsLost

@@ -134,6 +134,36 @@ func TestFetchLeavesAStalledSource(t *testing.T) {
 	})
 }
 
+// The owner crashes at each phase of the replacement of a mirror whose disk has stalled, as that stall ends.
+func TestOwnerCrashDuringReplacementOfMirrorIsTakenOver(t *testing.T) {
+	t.Parallel()
+	crashAfter := func(name string, wait func(c *scenario, mirror *node)) {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, defaultRegionTimeout, func(c *scenario) {
+				c.preemptionPercent, c.callFaultPercent = 0, 0
+				mirror := c.waitUntilMirrorComplete()
+				c.incrementFor(&mirror.instance.diskStallCount, untilEnd)
+				wait(c, mirror)
+				c.endAllFaults()
+				c.requireSuccess(c.checkOwnerCrash(c.timeouts.NodeTimeout*10/9 + promisedTakeoverTime))
+				c.requireSameGeneration()
+			})
+		})
+	}
+	for stallTime := 3 * time.Second; stallTime <= 7*time.Second; stallTime += 500 * time.Millisecond {
+		crashAfter(stallTime.String(), func(c *scenario, _ *node) { c.task.SleepFor(stallTime) })
+	}
+	crashAfter("first change", func(c *scenario, _ *node) {
+		version := c.group.record.Version
+		c.waitUntilTrue("the record changes", func() bool { return c.group.record.Version > version })
+	})
+	crashAfter("retirement", func(c *scenario, mirror *node) {
+		c.waitUntilTrue("the mirror is retired", func() bool {
+			return c.group.record.FindFollower(mirror.name).GetState() == wire.FollowerState_FOLLOWER_STATE_RETIRED
+		})
+	})
+}
+
 // The region has two nodes, so no other node can replace the slow mirror.
 func TestVolumeSurvivesOwnerCrashAfterSlowMirror(t *testing.T) {
 	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
