@@ -125,7 +125,7 @@ func (o *owner) hasWriteReady(now time.Duration) bool {
 		return false
 	}
 	w := *o.waitingWrites.getItem(0)
-	if o.exceedsMovedLog(o.appended, len(w.record.Data), now) {
+	if o.exceedsMovedLog(o.appended, len(w.record.Data)+entryOverheadBytes, now) {
 		return false
 	}
 	return w.hasEdgesLoaded() && (w.record.Kind == store.KindWrite || o.reduceZeroing(w)) && o.decideSpace(w, now)
