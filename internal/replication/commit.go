@@ -80,6 +80,9 @@ func (e *Engine) startCommit(now time.Duration) {
 		return
 	}
 	e.addPositionsToCommit()
+	for _, o := range c.owners {
+		o.saveReplyLimit(now)
+	}
 	totalBytes := uint64(c.pendingBytes + c.mirrorBytes + c.follower.pendingBytes)
 	c.follower.recordCommitStart(len(c.owners) > 0, now)
 	c.pacer.recordCommitStart()

@@ -141,9 +141,7 @@ func (e *Engine) applyAssignment(assignment *wire.Assignment, formatVersion uint
 	}
 	wasReady := e.IsReady()
 	if !wasReady {
-		for _, p := range e.peerList {
-			e.closeLink(p.accepted[LaneBulk]) // It was accepted without a check of the peer's incarnation.
-		}
+		e.verifyUnregisteredSessions(assignment.Nodes)
 	}
 	if isNewQuorum {
 		e.resetRevisions(assignment)

@@ -15,13 +15,15 @@ import (
 // so reply_gate.go answers a record that was reported only once the mirror has a later report.
 
 // findFirstHeldSequence returns the first record whose reply waits, or will wait, for more than the
-// commit and the mirror. It returns 0 if there is none.
-func (o *owner) findFirstHeldSequence(now time.Duration) store.Sequence {
+// commit and the mirror. It returns 0 if there is none. isWaiting tests the first record without a reply.
+func (o *owner) findFirstHeldSequence(now time.Duration, isWaiting func(*logEntry) bool) store.Sequence {
 	next := o.getExposedEnd() + 1
-	switch {
+	switch inherited := o.inheritedLog.firstUnanswered; {
+	case o.confirmed < o.fork && inherited != 0 && inherited <= o.fork:
+		return max(inherited, o.confirmed+1) // This owner may fail too, before it has delivered the inherited log.
 	case next > o.appended || next <= o.confirmed:
 		return 0
-	case o.lastThrottleTime == now || now-o.getEntry(next).times.appendTime >= tickInterval:
+	case isWaiting(o.getEntry(next)):
 		return next
 	case o.countBytesBetween(next-1, o.appended) <= flow.MinWindowBytes:
 		return 0
@@ -51,26 +53,33 @@ func (o *owner) reportHeldReplies(now time.Duration) {
 	if s == nil || s.peer.leaseLink == nil {
 		return
 	}
-	firstHeld := o.findFirstHeldSequence(now)
+	firstHeld := o.findFirstHeldSequence(now, func(next *logEntry) bool {
+		return o.lastThrottleTime == now || now-next.times.appendTime >= tickInterval
+	})
 	p, gate := s.peer, &s.gate
 	if gate.needsEcho(firstHeld) {
 		gate.echoLink, gate.nextLimit, gate.reportTime = p.leaseLink, 0, 0
 		p.echoStreams = append(p.echoStreams, s)
-	} else if firstHeld == gate.sentFirstHeld {
+	} else if firstHeld == gate.sentFirstHeld && o.admissionChangeCount == gate.sentChangeCount {
 		return
 	}
-	gate.sentFirstHeld = firstHeld
+	gate.sentFirstHeld, gate.sentChangeCount = firstHeld, o.admissionChangeCount
 	gate.lowerLimit(firstHeld)
 	if len(p.heldReplies) == 0 {
 		o.engine.scheduler.PostCallback(p.sendHeldReplies)
 	}
-	report := &wire.GroupTail{
-		GroupId: uint64(o.group.id), Epoch: uint64(o.epoch), Start: uint64(o.getHorizon()), FirstHeldSequence: uint64(firstHeld),
-	}
+	p.heldReplies = append(p.heldReplies, &wire.GroupTail{
+		GroupId: uint64(o.group.id), Epoch: uint64(o.epoch), Start: uint64(o.getHorizon()),
+		FirstHeldSequence: uint64(firstHeld), HeldDelayNanoseconds: int64(o.getHeldDelay()), IsAdmittedOnWitness: o.isAdmittedOnWitness(),
+	})
+}
+
+// getHeldDelay returns the value of GroupTail.HeldDelayNanoseconds.
+func (o *owner) getHeldDelay() time.Duration {
 	if remote := o.findAdmittingStream(); remote != nil {
-		report.HeldDelayNanoseconds = int64(remote.peer.sender.flow.GetWorstDrainTime())
+		return remote.peer.sender.flow.GetWorstDrainTime()
 	}
-	p.heldReplies = append(p.heldReplies, report)
+	return 0
 }
 
 // sendHeldReplies uses the lease session, since the log session queues behind the held records.
@@ -95,6 +104,7 @@ func (e *Engine) applyHeldReplies(l *link, list *wire.TailList) {
 				g.noteHeldArrivals(store.Sequence(previous.FirstHeldSequence))
 			}
 			g.tail.heldReport = held
+			g.saveMirrorReport(nil)
 		}
 	}
 	if list.ReportNanoseconds != 0 {
@@ -103,15 +113,18 @@ func (e *Engine) applyHeldReplies(l *link, list *wire.TailList) {
 	}
 }
 
-// mustYieldToTailFetch reports whether the stream's next record is inherited, while a node of the
-// follower's region is still fetching answered records. A restarted owner cannot tell which inherited ones have a reply.
+// mustYieldToTailFetch reports whether the stream's next record is inherited, while a node of the follower's
+// region is still fetching answered records. A stream that duplicates another also yields to the other groups' streams.
 func (s *stream) mustYieldToTailFetch(now time.Duration) bool {
 	o := s.owner
 	if s.position >= o.fork || now-o.inheritedLog.epochStartTime >= LossWindow {
 		return false
 	}
+	recipient := o.findInheritedLogRecipient(now)
+	isDuplicate := recipient != nil && recipient != s && recipient.peer.record.GetRegion() != s.peer.record.GetRegion()
 	for _, p := range o.engine.peerList {
-		if p.sender.isFetchingTail && p.record.GetRegion() == s.peer.record.GetRegion() && p.isReachable(now) {
+		isBusy := p.sender.isFetchingTail || isDuplicate && o.engine.tickCount < p.sender.inheritedLogEndTickCount
+		if isBusy && p.record.GetRegion() == s.peer.record.GetRegion() && p.isReachable(now) {
 			return true
 		}
 	}
@@ -120,6 +133,7 @@ func (s *stream) mustYieldToTailFetch(now time.Duration) bool {
 
 // resumeInheritedLog runs at each tick, for the streams that have yielded.
 func (o *owner) resumeInheritedLog() {
+	o.markInheritedLogRecipient()
 	for _, s := range [...]*stream{o.standby, o.witness, o.learner} {
 		if s != nil && s.hasConfirmation && s.position < o.fork {
 			s.scheduleSend()

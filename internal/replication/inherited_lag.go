@@ -104,15 +104,19 @@ func (g *group) createLagState() lagState {
 		clockOffset: time.Duration(recorded.PreviousUnixNanoseconds - recorded.OwnerNanoseconds),
 	}
 	log.firstUnanswered = store.Sequence(recorded.FirstUnansweredSequence)
+	report := g.getStoredHeldReport(g.getEpoch() - 1)
 	if held := g.tail.heldReport; held != nil && store.Epoch(held.Epoch) == g.getEpoch()-1 {
 		// A promoted mirror may have echoed a report after its seal.
-		log.firstUnanswered = store.Sequence(held.FirstHeldSequence)
+		log.firstUnanswered, report = store.Sequence(held.FirstHeldSequence), held
 	}
 	if recorded.PreviousUnixNanoseconds == 0 {
 		// The followers have restarted too, so only the node's wall clock spans the downtime.
 		log.clockOffset = time.Duration(e.scheduler.GetWallTime().UnixNano()) - e.getTime()
 	}
 	state := lagState{inheritedLog: log, inheritedMark: g.getInheritedMark(log)}
+	if report.GetIsAdmittedOnWitness() && g.horizon < g.end {
+		state.admissionChangeCount = 1
+	}
 	if age := time.Duration(recorded.FetchedAgeNanoseconds); age > LossWindow {
 		state.uncountedLag = age
 	}
@@ -124,6 +128,8 @@ func (g *group) getFirstUnanswered() uint64 {
 	switch held := g.tail.heldReport; {
 	case g.replyMark.epoch == g.getEpoch():
 		return max(uint64(g.replyMark.sequence), g.metadata.Record.GetFork()) + 1
+	case g.metadata.Record.Owner.Node == g.engine.options.NodeName:
+		return g.getStoredHeldReport(g.getEpoch()).GetFirstHeldSequence()
 	case g.mirror == nil:
 		return 0
 	case store.Epoch(held.GetEpoch()) == g.getEpoch() && held.FirstHeldSequence != 0:

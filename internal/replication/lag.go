@@ -17,8 +17,11 @@ const maxProtectedLag = LossWindow - 3*time.Second
 type lagState struct {
 	// exposedBytes is the group's part of the node's acknowledged and unconfirmed bytes.
 	exposedBytes uint64
-	// The writes through reserved count in exposedBytes, although their replies may await the mirror (reply_gate.go).
-	reserved store.Sequence
+	// The writes through reserved count in exposedBytes, although their replies may await the mirror or a commit (reply_gate.go).
+	reserved   store.Sequence
+	replyLimit storedReplyLimit
+	// admissionChangeCount counts the changes of isAdmittedOnWitness.
+	admissionChangeCount uint64
 	// inheritedMark covers the writes through the fork that are known to have been answered.
 	inheritedMark replyMark
 	inheritedLog  inheritedLog
@@ -65,6 +68,7 @@ func (o *owner) monitorLag(now time.Duration) {
 	if min(unconfirmedTime, now-o.markSaveTime) >= flow.SilenceTimeout {
 		o.saveReplyMark(now)
 	}
+	o.scheduleReplyLimitUpdate(now)
 	hasLease := o.standby.hasLease(now) || o.witness.hasLease(now)
 	o.detectBreach(now)
 	// Only a lease shows that no successor has delivered the writes meanwhile.

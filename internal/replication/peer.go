@@ -26,6 +26,8 @@ type peer struct {
 
 	// Until keepSessionsDeadline, the lease session and the log session stay open without a stream.
 	keepSessionsDeadline time.Duration
+	// unregisteredReadTime is when the peer has last read a tail from this node before its registration.
+	unregisteredReadTime time.Duration
 
 	// heldReplies are due in the next PeerMessage.HeldReplies.
 	heldReplies []*wire.GroupTail

@@ -19,6 +19,8 @@ import (
 type replyGate struct {
 	// sentFirstHeld is the last value of reportHeldReplies since the stream's start.
 	sentFirstHeld store.Sequence
+	// sentChangeCount is admissionChangeCount at that report.
+	sentChangeCount uint64
 	// limit is the first sequence that the mirror may not offer at once.
 	limit store.Sequence
 	// While echoLink is not nil, a report on that session awaits its echo, after which nextLimit applies.
@@ -42,9 +44,10 @@ func (g *replyGate) needsEcho(firstHeld store.Sequence) bool {
 	return g.echoLink == nil && g.limit != 0 && (firstHeld == 0 || firstHeld > g.limit)
 }
 
-// mustAwaitEcho reports whether the reply to sequence waits for the mirror's echo of a report.
+// mustAwaitEcho reports whether the reply to sequence waits for the mirror's echo of a report, or for the commit of a higher limit.
 func (o *owner) mustAwaitEcho(sequence store.Sequence) bool {
-	return sequence > o.confirmed && o.mirror != nil && o.mirror.gate.limit != 0 && sequence >= o.mirror.gate.limit
+	isWithheldByMirror := o.mirror != nil && o.mirror.gate.limit != 0 && sequence >= o.mirror.gate.limit
+	return sequence > o.confirmed && (isWithheldByMirror || o.replyLimit.coversSequence(sequence))
 }
 
 // getExposedEnd returns the last sequence that counts in the budget.
@@ -59,6 +62,7 @@ func (o *owner) reserveBudget(end store.Sequence, now time.Duration) {
 			o.lastThrottleTime = now
 			return
 		}
+		o.noteAdmission(o.reserved+1, now)
 		o.reserved++
 		o.updateExposure()
 	}

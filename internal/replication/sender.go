@@ -17,6 +17,8 @@ type sender struct {
 	hasStarvedWrite bool
 	// Before starvedAdmissionEndTickCount, a starved group waits for room in the unconfirmed log.
 	starvedAdmissionEndTickCount uint64
+	// Before inheritedLogEndTickCount, the peer is the recipient of a group's inherited log (tail_recipient.go).
+	inheritedLogEndTickCount uint64
 
 	peer *peer
 	link *link

@@ -157,7 +157,7 @@ func (s *stream) setActive(isActive bool) {
 // still has that, and otherwise gets the tail first: a new range at the horizon.
 func (s *stream) restartStream() {
 	o := s.owner
-	s.isStarted, s.fragmentBytes, s.commands, s.gate.sentFirstHeld = false, 0, nil, 0
+	s.isStarted, s.fragmentBytes, s.commands, s.gate.sentFirstHeld, s.gate.sentChangeCount = false, 0, nil, 0, 0
 	canContinue := s.hasConfirmation && s.end >= o.logStart
 	switch {
 	case s.isMirror() && s.keepsFullCopy() && canContinue:

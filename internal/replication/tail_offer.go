@@ -13,7 +13,7 @@ import (
 // stall. So one rule applies, which needs no controller:
 //
 //	While a replica's owner is sealed or absent, the replica offers its present tail to a
-//	remote follower in each region, until one of them has stored the tail's end or the next epoch begins.
+//	remote follower (tail_recipient.go), until one has stored the tail's end or the next epoch begins.
 //
 // A follower stores a tail as it stores a recovery's fetch. It confirms nothing, and the next
 // epoch cuts what the fork does not include. An absent owner may resume, so the follower only
@@ -25,8 +25,6 @@ const (
 	tailOfferInterval = offerTickCount * tickInterval
 	// An owner whose lease request is one tick late counts as absent. A needless offer changes no replica.
 	tailSilenceTimeout = (leaseTickCount + 1) * tickInterval
-	// tailReplyTimeout is how long a follower may take to report that it is fetching a tail.
-	tailReplyTimeout = 3 * tickInterval
 )
 
 var remoteRoles = [...]wire.Role{wire.Role_ROLE_STANDBY, wire.Role_ROLE_WITNESS, wire.Role_ROLE_SPARE}
@@ -38,8 +36,7 @@ type groupTail struct {
 	// storedReports are the replies of remote followers about the log of storedEpoch, with increasing ends.
 	storedEpoch   store.Epoch
 	storedReports []storedReport
-	// secondOfferTime is when the follower after findFirstInSharedRegion gets the offer too, or 0 before the first offer.
-	secondOfferTime time.Duration
+	recipient     tailRecipient
 	// heldReport is the last one from an owner (held_replies.go), or nil.
 	heldReport *wire.GroupTail
 }
@@ -77,7 +74,7 @@ type tailOffer struct {
 	epoch          store.Epoch
 	span           store.Range
 	largeSequences []uint64
-	// heldReport is nil unless the owner of epoch has sent one.
+	// heldReport is nil unless the owner of epoch has sent or stored one.
 	heldReport *wire.GroupTail
 	// deadline is when the oldest write exceeds the loss window, or 0 if its age is unknown.
 	deadline      time.Duration
@@ -105,7 +102,7 @@ func (g *group) offerTail(offer tailOffer, delay time.Duration) {
 		return
 	}
 	if previous == nil {
-		g.tail.offer, g.tail.secondOfferTime = new(offer), 0
+		g.tail.offer, g.tail.recipient = new(offer), tailRecipient{}
 		e.tailOffers = append(e.tailOffers, g.tail.offer)
 		return
 	}
@@ -118,7 +115,7 @@ func (g *group) offerTail(offer tailOffer, delay time.Duration) {
 // offerOwnerTail offers only acknowledged and inherited records, which are durable.
 func (o *owner) offerOwnerTail() {
 	now := o.engine.getTime()
-	offer := tailOffer{span: store.Range{Start: o.confirmed, End: max(o.acknowledged, o.fork)}}
+	offer := tailOffer{span: store.Range{Start: o.confirmed, End: max(o.acknowledged, o.fork)}, heldReport: o.group.getStoredHeldReport(o.epoch)}
 	if !o.isLoading {
 		offer.deadline = now - o.getLag(now) + LossWindow
 	}
@@ -128,12 +125,16 @@ func (o *owner) offerOwnerTail() {
 // offerStoredTail offers what an earlier process has left as the owner or the mirror.
 func (g *group) offerStoredTail() {
 	e, record := g.engine, g.metadata.Record
-	mirror := record.FindCountedFollower(wire.Role_ROLE_MIRROR)
-	for _, member := range [...]*wire.Member{record.GetOwner(), mirror.GetMember()} {
-		if member.GetNode() == e.options.NodeName && member.StoreId == e.identity.StoreId {
-			span := store.Range{Start: g.horizon, End: g.end}
-			g.offerTail(tailOffer{span: span, largeSequences: g.listOwnedLargeRecords()}, sealedOfferDelay)
-		}
+	isOwnStore := func(member *wire.Member) bool {
+		return member.GetNode() == e.options.NodeName && member.StoreId == e.identity.StoreId
+	}
+	offer := tailOffer{span: store.Range{Start: g.horizon, End: g.end}, largeSequences: g.listOwnedLargeRecords()}
+	offer.heldReport = g.getStoredHeldReport(g.getEpoch())
+	switch isMirror := isOwnStore(record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember()); {
+	case isOwnStore(record.GetOwner()), isMirror && offer.heldReport != nil:
+		g.offerTail(offer, 0)
+	case isMirror:
+		g.offerTail(offer, sealedOfferDelay) // If the owner has restarted too, its report of held replies comes first.
 	}
 }
 
@@ -147,8 +148,10 @@ func (g *group) offerMirrorTail(delay time.Duration) {
 	if len(g.arrivals) > 0 && m.horizon >= store.Sequence(g.metadata.Record.GetFork()) {
 		offer.deadline = g.arrivals[0].startTime + LossWindow // An inherited write is older than its arrival.
 	}
+	offer.heldReport = g.getStoredHeldReport(g.getEpoch())
 	if held := g.tail.heldReport; store.Epoch(held.GetEpoch()) == g.getEpoch() {
 		offer.heldReport = held
+		g.saveMirrorReport(held)
 		offer.span.Start = max(offer.span.Start, min(store.Sequence(held.Start), offer.span.End))
 		offer.largeSequences = slices.DeleteFunc(offer.largeSequences, func(large uint64) bool { return large <= held.Start })
 	}
@@ -197,33 +200,6 @@ func (e *Engine) removeTailOffers(isEnded func(*tailOffer) bool) {
 	})
 }
 
-// findFirstInSharedRegion returns the first of two remote followers that are in one region, or nil.
-func (g *group) findFirstInSharedRegion() *peer {
-	for index, role := range remoteRoles {
-		for _, laterRole := range remoteRoles[index+1:] {
-			first, second := g.findFollowerPeer(role), g.findFollowerPeer(laterRole)
-			if first != nil && second != nil && first.record.Region == second.record.Region {
-				return first
-			}
-		}
-	}
-	return nil
-}
-
-// findExclusiveFollower returns the follower that alone in its region gets the due offer, or nil.
-// Two fetches would share the region's link. The other follower gets it unless this one keeps reporting its fetch.
-func (o *tailOffer) findExclusiveFollower(now time.Duration) *peer {
-	first, tail := o.group.findFirstInSharedRegion(), &o.group.tail
-	if tail.secondOfferTime == 0 {
-		tail.secondOfferTime = now + tailReplyTimeout
-	}
-	if first == nil || !first.isReachable(now) || now >= tail.secondOfferTime {
-		return nil
-	}
-	o.nextOfferTime = min(o.nextOfferTime, tail.secondOfferTime)
-	return first
-}
-
 // sendTailOffers uses the lease sessions, which are open and have no queue.
 func (e *Engine) sendTailOffers(now time.Duration) {
 	e.removeTailOffers((*tailOffer).isObsolete)
@@ -236,17 +212,13 @@ func (e *Engine) sendTailOffers(now time.Duration) {
 		if isDue {
 			offer.nextOfferTime = now + tailOfferInterval
 		}
-		var exclusive *peer
-		if isDue {
-			exclusive = offer.findExclusiveFollower(now)
-		}
 		for _, role := range remoteRoles {
 			p := offer.group.findFollowerPeer(role)
 			if p == nil {
 				continue
 			}
 			p.keepSessionsOpen(now)
-			if isDue && (exclusive == nil || p == exclusive || p.record.Region != exclusive.record.Region) {
+			if isDue && !offer.withholdFrom(p.name, now) {
 				tails[p.name] = append(tails[p.name], offer.encodeTail(p.receipt))
 			}
 		}
@@ -265,8 +237,8 @@ func (e *Engine) applyTailReply(l *link, reply *wire.TailList) {
 		return
 	}
 	for _, id := range reply.FetchingGroupIds {
-		if g := e.groups[store.GroupID(id)]; g != nil && l.peer == g.findFirstInSharedRegion() {
-			g.tail.secondOfferTime = e.getTime() + tailOfferInterval + tailReplyTimeout
+		if g := e.groups[store.GroupID(id)]; g != nil && l.peer.name == g.tail.recipient.member.GetNode() {
+			g.tail.recipient.replyDeadline = e.getTime() + tailOfferInterval + tailReplyTimeout
 		}
 	}
 	for _, stored := range reply.Tails {

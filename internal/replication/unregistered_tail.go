@@ -58,17 +58,36 @@ func (e *Engine) acceptUnregisteredSession(session Session, hello *wire.Hello) b
 		return false
 	}
 	p := e.getPeer(hello.Node)
-	l := &link{session: session, peer: p, lane: LaneBulk, isSourceUnregistered: true}
+	l := &link{session: session, peer: p, lane: LaneBulk, incarnation: hello.Incarnation, isSourceUnregistered: true}
 	e.closeLink(p.accepted[LaneBulk])
 	p.accepted[LaneBulk], e.sessions[session] = l, l
 	e.sendUnregisteredOffer(l)
 	return true
 }
 
+// verifyUnregisteredSessions applies the check of acceptSession at the node's registration. A valid
+// session becomes an ordinary one, since its close would discard the tails in flight.
+func (e *Engine) verifyUnregisteredSessions(nodes []*wire.NodeRecord) {
+	for _, p := range e.peerList {
+		l := p.accepted[LaneBulk]
+		if l == nil {
+			continue
+		}
+		isCurrent := func(node *wire.NodeRecord) bool {
+			return node.Name == p.name && l.incarnation >= max(p.incarnation, node.Incarnation, node.MinIncarnation)
+		}
+		if l.isSourceUnregistered && slices.ContainsFunc(nodes, isCurrent) {
+			l.isSourceUnregistered = false
+		} else {
+			e.closeLink(l)
+		}
+	}
+}
+
 func (e *Engine) sendUnregisteredOffer(l *link) {
 	list := &wire.TailList{}
 	for _, offer := range e.tailOffers {
-		if offer.isOfferedTo(l.peer.name) {
+		if offer.isOfferedTo(l.peer.name) && !offer.withholdFrom(l.peer.name, e.getTime()) {
 			list.Tails = append(list.Tails, offer.encodeTail(grantReceipt{}))
 		}
 	}
@@ -95,6 +114,7 @@ func (e *Engine) handleUnregisteredMessage(l *link, header *wire.PeerMessage) {
 	case *wire.PeerMessage_TailReply:
 		e.applyTailReply(l, kind.TailReply)
 	case *wire.PeerMessage_SourceRequest:
+		l.peer.unregisteredReadTime = e.getTime()
 		e.serveSource(l, kind.SourceRequest)
 	default:
 		e.closeLink(l)

@@ -496,9 +496,12 @@ type GroupTail struct {
 	// The owner has held back the replies from this sequence on, or none if it is 0.
 	FirstHeldSequence uint64 `protobuf:"varint,481,opt,name=first_held_sequence,json=firstHeldSequence,proto3" json:"first_held_sequence,omitempty"`
 	// How long the owner's answered records may need at the slowest permitted bandwidth. The held ones wait that long.
+	// It is 0 if the sender does not know which replies were held.
 	HeldDelayNanoseconds int64 `protobuf:"varint,482,opt,name=held_delay_nanoseconds,json=heldDelayNanoseconds,proto3" json:"held_delay_nanoseconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// In an owner's report: the witness's budget has admitted the last early reply.
+	IsAdmittedOnWitness bool `protobuf:"varint,640,opt,name=is_admitted_on_witness,json=isAdmittedOnWitness,proto3" json:"is_admitted_on_witness,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GroupTail) Reset() {
@@ -585,6 +588,13 @@ func (x *GroupTail) GetHeldDelayNanoseconds() int64 {
 		return x.HeldDelayNanoseconds
 	}
 	return 0
+}
+
+func (x *GroupTail) GetIsAdmittedOnWitness() bool {
+	if x != nil {
+		return x.IsAdmittedOnWitness
+	}
+	return false
 }
 
 type Hello struct {
@@ -2375,6 +2385,8 @@ type SourceReply struct {
 	ChunkStart *ScanCursor `protobuf:"bytes,370,opt,name=chunk_start,json=chunkStart,proto3" json:"chunk_start,omitempty"`
 	// For a scan or records: the version of the source's record, or its copied_record_version if that is higher.
 	RecordVersion uint64 `protobuf:"varint,400,opt,name=record_version,json=recordVersion,proto3" json:"record_version,omitempty"`
+	// For a scan: the end of the source's range that has `through`, after the read. 0 in an earlier release.
+	RangeEnd      uint64 `protobuf:"varint,640,opt,name=range_end,json=rangeEnd,proto3" json:"range_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2538,6 +2550,13 @@ func (x *SourceReply) GetChunkStart() *ScanCursor {
 func (x *SourceReply) GetRecordVersion() uint64 {
 	if x != nil {
 		return x.RecordVersion
+	}
+	return 0
+}
+
+func (x *SourceReply) GetRangeEnd() uint64 {
+	if x != nil {
+		return x.RangeEnd
 	}
 	return 0
 }
@@ -2938,7 +2957,7 @@ const file_peer_proto_rawDesc = "" +
 	"\bTailList\x12.\n" +
 	"\x05tails\x18\x01 \x03(\v2\x18.epochvol.wire.GroupTailR\x05tails\x12.\n" +
 	"\x12report_nanoseconds\x18\xe0\x03 \x01(\x03R\x11reportNanoseconds\x12-\n" +
-	"\x12fetching_group_ids\x18\xe1\x03 \x03(\x06R\x10fetchingGroupIds\"\xa9\x02\n" +
+	"\x12fetching_group_ids\x18\xe1\x03 \x03(\x06R\x10fetchingGroupIds\"\xdf\x02\n" +
 	"\tGroupTail\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -2947,7 +2966,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x14deadline_nanoseconds\x18\x05 \x01(\x03R\x13deadlineNanoseconds\x12(\n" +
 	"\x0flarge_sequences\x18\xe0\x03 \x03(\x04R\x0elargeSequences\x12/\n" +
 	"\x13first_held_sequence\x18\xe1\x03 \x01(\x04R\x11firstHeldSequence\x125\n" +
-	"\x16held_delay_nanoseconds\x18\xe2\x03 \x01(\x03R\x14heldDelayNanoseconds\"\xc2\x01\n" +
+	"\x16held_delay_nanoseconds\x18\xe2\x03 \x01(\x03R\x14heldDelayNanoseconds\x124\n" +
+	"\x16is_admitted_on_witness\x18\x80\x05 \x01(\bR\x13isAdmittedOnWitness\"\xc2\x01\n" +
 	"\x05Hello\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -3114,7 +3134,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vblock_count\x18\x03 \x01(\x04R\n" +
 	"blockCount\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x19\n" +
-	"\bhas_data\x18\x05 \x01(\bR\ahasData\"\x85\x06\n" +
+	"\bhas_data\x18\x05 \x01(\bR\ahasData\"\xa3\x06\n" +
 	"\vSourceReply\x12%\n" +
 	"\x0erequest_number\x18\x01 \x01(\x04R\rrequestNumber\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x127\n" +
@@ -3139,7 +3159,8 @@ const file_peer_proto_rawDesc = "" +
 	"\aextents\x18\x8e\x02 \x03(\v2\x1c.epochvol.wire.VersionExtentR\aextents\x12;\n" +
 	"\vchunk_start\x18\xf2\x02 \x01(\v2\x19.epochvol.wire.ScanCursorR\n" +
 	"chunkStart\x12&\n" +
-	"\x0erecord_version\x18\x90\x03 \x01(\x04R\rrecordVersionJ\x04\b\x0f\x10\x10\"m\n" +
+	"\x0erecord_version\x18\x90\x03 \x01(\x04R\rrecordVersion\x12\x1c\n" +
+	"\trange_end\x18\x80\x05 \x01(\x04R\brangeEndJ\x04\b\x0f\x10\x10\"m\n" +
 	"\vRelayReport\x124\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1c.epochvol.wire.RelayProgressR\x06groups\x12(\n" +
 	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\x81\x02\n" +

@@ -616,8 +616,8 @@
   test: TestRestartedMirrorSuppliesTheTailOfAnAbsentOwner
   edits:
     - file: internal/replication/tail_offer.go
-      old: "if member.GetNode() == e.options.NodeName &&"
-      new: "if member == record.GetOwner() && member.GetNode() == e.options.NodeName &&"
+      old: "return member.GetNode() == e.options.NodeName &&"
+      new: "return member == record.GetOwner() && member.GetNode() == e.options.NodeName &&"
 - name: unregistered-mirror-not-contacted
   rule: The followers of a silent owner connect to its mirror too
   test: TestRestartedMirrorSuppliesTheTailOfAnAbsentOwner
@@ -5426,16 +5426,40 @@
   rule: Only one follower of a region fetches a tail
   test: TestLossWindowHoldsIfBothFollowersShareALink
   edits:
-    - file: internal/replication/tail_offer.go
-      old: "first == nil || !first"
-      new: "true || !first"
+    - file: internal/replication/tail_recipient.go
+      old: "|| nodeName == r.member.Node {"
+      new: "|| nodeName != \"\" {"
 - name: second-follower-gets-no-offer
   rule: The second follower of a region gets the offer unless the first reports its fetch
   test: TestLossWindowHoldsIfBothFollowersShareALink
   edits:
-    - file: internal/replication/tail_offer.go
-      old: " || !first.isReachable(now) || now >= tail.secondOfferTime"
-      new: ""
+    - file: internal/replication/tail_recipient.go
+      old: "!g.engine.isTailRecipientReachable(r.member, now) || nodeName"
+      new: "r.member == nil || nodeName"
+    - file: internal/replication/tail_recipient.go
+      old: "if now >= endTime {"
+      new: "if now < 0 {"
+- name: both-regions-fetch-a-tail
+  rule: A follower in another region leaves a tail to the follower whose budget covers it
+  test: TestLossWindowHoldsThroughEachInterruptionOfTheOwner
+  edits:
+    - file: internal/replication/tail_recipient.go
+      old: "r.firstOfferTime+maxDuplicateDelay"
+      new: "r.firstOfferTime"
+- name: reply-limit-not-stored
+  rule: A restarted owner knows which replies it has held back
+  test: TestLossWindowHoldsThroughEachInterruptionWithoutAMirrorsReport
+  edits:
+    - file: internal/replication/stored_reply_limit.go
+      old: "if firstHeld != 0 || limit.isAdmittedOnWitness {"
+      new: "if limit.isAdmittedOnWitness {"
+- name: drain-ignores-record-overhead
+  rule: A drain admits only a write whose whole record fits in a drained log
+  test: TestDrainEndsBesideQueuedWritesOf32KiB
+  edits:
+    - file: internal/replication/admission.go
+      old: "len(w.record.Data)+entryOverheadBytes, now)"
+      new: "len(w.record.Data), now)"
 - name: window-ignores-late-follower
   rule: A link's window covers the delay of a late follower
   package: ./internal/replication/flow
@@ -5664,4 +5688,12 @@
   edits:
     - file: internal/replication/budget.go
       old: " && !o.witness.exceedsSharedBudget(sequence, now)"
+      new: ""
+- name: fetch-trusts-joined-ranges
+  rule: A source that has joined its ranges no longer has the state at the earlier range's end
+  package: ./internal/replication/transfer
+  test: TestFetchRefusesASourceThatHasJoinedItsRanges
+  edits:
+    - file: internal/replication/transfer/fetch_versions.go
+      old: " && !hasJoinedRanges(source, hole, result)"
       new: ""

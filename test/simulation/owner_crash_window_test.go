@@ -59,8 +59,12 @@ func (c *scenario) rescheduleQueuedPackets() {
 
 // discardSendBuffers drops the queued packets of the selected sessions of the owner, as a crash or a reset does.
 func (c *scenario) discardSendBuffers(isSelected func(*endpoint) bool) {
+	c.discardSendBuffersOf(c.owner, isSelected)
+}
+
+func (c *scenario) discardSendBuffersOf(n *node, isSelected func(*endpoint) bool) {
 	isChanged := false
-	for _, e := range c.owner.instance.endpoints {
+	for _, e := range n.instance.endpoints {
 		if count := len(e.inFlight); isSelected(e) {
 			e.inFlight = slices.DeleteFunc(e.inFlight, func(p packet) bool { return c.isQueued(e, &p) })
 			isChanged = isChanged || len(e.inFlight) < count
@@ -116,7 +120,12 @@ var ownerInterruptions = map[string]func(*scenario){
 }
 
 // prepareMirroredLinks returns connections to volumeCount volumes of c.owner, whose standby is c.standby.
-func (c *scenario) prepareMirroredLinks(bytesPerSecond, volumeCount int) (connections []*connection) {
+func (c *scenario) prepareMirroredLinks(bytesPerSecond, volumeCount int) []*connection {
+	return c.prepareStandbyRegions(bytesPerSecond, volumeCount, []int{north})
+}
+
+// prepareStandbyRegions returns connections to volumeCount volumes of c.owner. They take turns with standbyRegions, which begin with north.
+func (c *scenario) prepareStandbyRegions(bytesPerSecond, volumeCount int, standbyRegions []int) (connections []*connection) {
 	c.capacityBytes = 256 << 20
 	for _, n := range c.nodes {
 		c.restartNode(n)
@@ -126,8 +135,9 @@ func (c *scenario) prepareMirroredLinks(bytesPerSecond, volumeCount int) (connec
 	c.owner = c.findNode(first.record.Owner.Node)
 	for index := 0; len(connections) < volumeCount; index++ {
 		if index > 0 {
+			standbyRegion := regionNames[standbyRegions[len(connections)%len(standbyRegions)]]
 			c.group = c.createGroup(&epochvolv1.CreateVolumesRequest{
-				Names: []string{fmt.Sprint("volume-", index)}, Region: regionNames[east], StandbyRegion: regionNames[north], RemoteCopies: 1,
+				Names: []string{fmt.Sprint("volume-", index)}, Region: regionNames[east], StandbyRegion: standbyRegion, RemoteCopies: 1,
 			})
 		}
 		if c.group.record.Owner.Node == c.owner.name {
@@ -136,7 +146,9 @@ func (c *scenario) prepareMirroredLinks(bytesPerSecond, volumeCount int) (connec
 		}
 	}
 	c.group, c.connection = first, connections[0]
-	c.waitUntilMirrorComplete()
+	if c.nodesPerRegion > 1 {
+		c.waitUntilMirrorComplete()
+	}
 	c.network.wanBytesPerSecond, c.maxDiskLatency = bytesPerSecond, time.Millisecond
 	c.task.SleepFor(2 * lossWindow)
 	return connections
@@ -175,70 +187,76 @@ func (c *scenario) measureWorstLag(connections []*connection, duration time.Dura
 	return worstLag
 }
 
+// slowLinkLoad saturates links of linkBytesPerSecond, with volumeCount volumes of one owner.
+type slowLinkLoad struct {
+	linkBytesPerSecond, volumeCount int
+	// start returns when the links have just become as slow as the documented bounds permit.
+	start func(*scenario, []*connection)
+	// worstDelay is the time from then until the most harmful interruption.
+	worstDelay     time.Duration
+	standbyRegions []int
+}
+
+func (l slowLinkLoad) prepareVolumes(c *scenario) []*connection {
+	return c.prepareStandbyRegions(l.linkBytesPerSecond, l.volumeCount, l.standbyRegions)
+}
+
+// spreadStandbys puts every second standby in west, so that each link has a budget of its own volumes.
+func (l slowLinkLoad) spreadStandbys() slowLinkLoad {
+	l.standbyRegions = []int{north, west}
+	return l
+}
+
+const fastLinkBytesPerSecond, warmUpTime = 12_000_000, 2 * time.Second
+
+// createFallingLoad has steadyCount volumes that write with queueDepth before the bandwidth falls, and burstCount that start after it.
+func createFallingLoad(steadyCount, queueDepth, burstCount int, worstDelay time.Duration) slowLinkLoad {
+	return slowLinkLoad{fastLinkBytesPerSecond, steadyCount + burstCount, func(c *scenario, connections []*connection) {
+		for _, writing := range connections[:steadyCount] {
+			c.startClosedLoop(writing, queueDepth, warmUpTime+time.Second)
+		}
+		c.task.SleepFor(warmUpTime)
+		c.reduceBandwidthToASixteenth()
+		for _, writing := range connections[steadyCount:] {
+			c.startClosedLoop(writing, 64, time.Second)
+		}
+		if burstCount > 0 {
+			c.task.SleepFor(20 * time.Millisecond)
+		}
+	}, worstDelay, []int{north}}
+}
+
+var slowLinkLoads = map[string]slowLinkLoad{
+	"minimum budget": {minPairBytesPerSecond, 4, func(c *scenario, connections []*connection) {
+		for _, writing := range connections {
+			c.startClosedLoop(writing, 16, 100*time.Millisecond)
+		}
+		c.task.SleepFor(50 * time.Millisecond)
+	}, 2500 * time.Millisecond, []int{north}},
+	"one volume":                   createFallingLoad(1, 64, 0, 500*time.Millisecond),
+	"four volumes":                 createFallingLoad(4, 16, 0, 500*time.Millisecond),
+	"forty volumes":                createFallingLoad(40, 3, 0, 500*time.Millisecond),
+	"burst beside a steady volume": createFallingLoad(1, 4, 3, 0),
+	"bursts beside a busy volume":  createFallingLoad(1, 64, 12, 500*time.Millisecond),
+	"four volumes on two links":    createFallingLoad(4, 32, 0, 500*time.Millisecond).spreadStandbys(),
+	"forty volumes on two links":   createFallingLoad(40, 6, 0, 500*time.Millisecond).spreadStandbys(),
+}
+
+var interruptionDelays = []time.Duration{0, 500 * time.Millisecond, 2500 * time.Millisecond}
+
 func TestLossWindowHoldsThroughEachInterruptionOfTheOwner(t *testing.T) {
 	t.Parallel()
-	const fastLinkBytesPerSecond, warmUpTime = 12_000_000, 2 * time.Second
-	// Each load returns when the links have just become as slow as the documented bounds permit.
-	loads := map[string]func(*scenario) []*connection{
-		"minimum budget": func(c *scenario) []*connection {
-			connections := c.prepareMirroredLinks(minPairBytesPerSecond, 4)
-			for _, writing := range connections {
-				c.startClosedLoop(writing, 16, 100*time.Millisecond)
-			}
-			c.task.SleepFor(50 * time.Millisecond)
-			return connections
-		},
-		"one volume": func(c *scenario) []*connection {
-			connections := c.prepareMirroredLinks(fastLinkBytesPerSecond, 1)
-			c.startClosedLoop(connections[0], 64, warmUpTime+time.Second)
-			c.task.SleepFor(warmUpTime)
-			c.reduceBandwidthToASixteenth()
-			return connections
-		},
-		"four volumes": func(c *scenario) []*connection {
-			connections := c.prepareMirroredLinks(fastLinkBytesPerSecond, 4)
-			for _, writing := range connections {
-				c.startClosedLoop(writing, 16, warmUpTime+time.Second)
-			}
-			c.task.SleepFor(warmUpTime)
-			c.reduceBandwidthToASixteenth()
-			return connections
-		},
-		"forty volumes": func(c *scenario) []*connection {
-			connections := c.prepareMirroredLinks(fastLinkBytesPerSecond, 40)
-			for _, writing := range connections {
-				c.startClosedLoop(writing, 3, warmUpTime+time.Second)
-			}
-			c.task.SleepFor(warmUpTime)
-			c.reduceBandwidthToASixteenth()
-			return connections
-		},
-		"burst beside a steady volume": func(c *scenario) []*connection {
-			connections := c.prepareMirroredLinks(fastLinkBytesPerSecond, 4)
-			c.startClosedLoop(connections[0], 4, warmUpTime+time.Second)
-			c.task.SleepFor(warmUpTime)
-			c.reduceBandwidthToASixteenth()
-			for _, writing := range connections[1:] {
-				c.startClosedLoop(writing, 64, time.Second)
-			}
-			c.task.SleepFor(20 * time.Millisecond)
-			return connections
-		},
-	}
-	worstDelays := map[string]time.Duration{
-		"minimum budget": 2500 * time.Millisecond, "one volume": 500 * time.Millisecond, "four volumes": 500 * time.Millisecond,
-		"forty volumes": 500 * time.Millisecond, "burst beside a steady volume": 0,
-	}
-	for loadName, startLoad := range loads {
+	for loadName, load := range slowLinkLoads {
 		for name, interruptOwner := range ownerInterruptions {
-			for _, delay := range []time.Duration{0, 500 * time.Millisecond, 2500 * time.Millisecond} {
-				isWorstCase := delay == worstDelays[loadName] && (loadName != "forty volumes" || name == "power loss" || name == "pause")
+			for _, delay := range interruptionDelays {
+				isWorstCase := delay == load.worstDelay && (load.volumeCount <= 4 || name == "power loss" || name == "pause")
 				if !isWorstCase && !*runsAllInterruptions {
 					continue
 				}
 				t.Run(fmt.Sprint(loadName, ", ", name, " after ", delay), func(t *testing.T) {
 					runScenario(t, 2, time.Minute, func(c *scenario) {
-						connections := startLoad(c)
+						connections := load.prepareVolumes(c)
+						load.start(c, connections)
 						c.scheduleEvent(delay, func() { interruptOwner(c) })
 						worstLag := c.measureWorstLag(connections, 2*lossWindow)
 						t.Logf("worstLag=%s", worstLag)

@@ -68,6 +68,7 @@ func (m *Manager) readSource(task *eventloop.Task, reader *Source, request *wire
 		} else if err == nil {
 			err = g.scanVersions(task, scan, result)
 		}
+		result.RangeEnd = uint64(g.findRange(span.End).End)
 	case wire.SourceOperation_SOURCE_OPERATION_RECORDS:
 		result.DecodedRecords, err = g.readRecords(task, span, maxBytes)
 	case wire.SourceOperation_SOURCE_OPERATION_ARCHIVE:

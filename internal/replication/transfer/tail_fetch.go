@@ -52,19 +52,21 @@ type tailFetch struct {
 	// jobs has at most one pending job for each source.
 	jobs   []*fetchJob
 	buffer tailBuffer
-	held   heldRecords
+	// held has the last report of each source, for one epoch.
+	held []heldRecords
 	// The records through timelyEnd have arrived within the loss window, in timelyEpoch.
 	timelyEpoch store.Epoch
 	timelyEnd   store.Sequence
 }
 
-// heldRecords are those from firstSequence of epoch on, which had no reply according to the mirror on node.
+// heldRecords are those from firstSequence of epoch on, which had no reply according to node.
 type heldRecords struct {
 	node          string
 	epoch         store.Epoch
 	firstSequence uint64
-	// They are not fetched from any source before fetchTime.
+	// They are not fetched before fetchTime.
 	fetchTime time.Duration
+	offerTime time.Duration
 }
 
 // tailReader fetches the records of offer from node.
@@ -93,7 +95,8 @@ func (g *Group) StartTailFetch(node string, tail *wire.GroupTail, receiver TailR
 	m := g.manager
 	now, source := m.getTime(), m.node.GetSource(node)
 	g.tail.buffer.offerTime = now
-	tail.End = g.limitToAnsweredRecords(node, tail, now)
+	g.tail.updateHeldRecords(node, tail, now)
+	tail.End = g.tail.getAnsweredEnd(node, tail, now)
 	isSupplying := func(job *fetchJob) bool {
 		return job.isPending() && (job.source == source || !job.source.needsReplacement(now))
 	}
@@ -132,19 +135,43 @@ func (c *Source) needsReplacement(now time.Duration) bool {
 	return c.isStalled(now) && c.peer.IsUnreachable(now) || c.getStallTime(now) > maxTailStallTime
 }
 
-// limitToAnsweredRecords returns the end of what may be fetched of tail now. A restarted owner does not
-// know which records it has answered, so the mirror's report applies to its offer too.
-func (g *Group) limitToAnsweredRecords(node string, tail *wire.GroupTail, now time.Duration) uint64 {
-	held, epoch := &g.tail.held, store.Epoch(tail.Epoch)
-	isChanged := held.epoch != epoch || held.firstSequence != tail.FirstHeldSequence
-	if isChanged && (tail.FirstHeldSequence != 0 || held.node == node) {
-		delay := min(time.Duration(tail.HeldDelayNanoseconds), maxHeldDelay)
-		*held = heldRecords{node: node, epoch: epoch, firstSequence: tail.FirstHeldSequence, fetchTime: now + delay}
+// updateHeldRecords stores the report in an offer of node. An offer without one leaves the last report valid.
+func (t *tailFetch) updateHeldRecords(node string, offer *wire.GroupTail, now time.Duration) {
+	t.held = slices.DeleteFunc(t.held, func(held heldRecords) bool { return held.epoch != store.Epoch(offer.Epoch) })
+	next := heldRecords{
+		node: node, epoch: store.Epoch(offer.Epoch), firstSequence: offer.FirstHeldSequence,
+		fetchTime: now + min(time.Duration(offer.HeldDelayNanoseconds), maxHeldDelay), offerTime: now,
 	}
-	if held.epoch != epoch || held.firstSequence <= tail.Start || now >= held.fetchTime {
-		return tail.End
+	switch index, hasReport := t.findHeldRecords(node), offer.HeldDelayNanoseconds != 0; {
+	case index < 0 && hasReport:
+		t.held = append(t.held, next)
+	case index < 0:
+	case hasReport && t.held[index].firstSequence != next.firstSequence:
+		t.held[index] = next
+	case now < t.held[index].fetchTime:
+		held := &t.held[index]
+		if interval := now - held.offerTime; interval > offerLifetime {
+			held.fetchTime = min(held.fetchTime+interval, now+maxHeldDelay) // The source's restart has delayed the answered records.
+		}
+		held.offerTime = now
 	}
-	return min(tail.End, held.firstSequence-1)
+}
+
+func (t *tailFetch) findHeldRecords(node string) int {
+	return slices.IndexFunc(t.held, func(held heldRecords) bool { return held.node == node })
+}
+
+// getAnsweredEnd returns the end of what may be fetched now of an offer of node. A restarted mirror
+// does not know which records have a reply, so the owner's report applies to its offer too.
+func (t *tailFetch) getAnsweredEnd(node string, offer *wire.GroupTail, now time.Duration) uint64 {
+	if len(t.held) == 0 {
+		return offer.End
+	}
+	held := t.held[max(0, t.findHeldRecords(node))]
+	if held.epoch != store.Epoch(offer.Epoch) || held.firstSequence <= offer.Start || now >= held.fetchTime {
+		return offer.End
+	}
+	return min(offer.End, held.firstSequence-1)
 }
 
 // IsFetchingInheritedLog reports whether a tail of the previous epoch is still to arrive. The end of
@@ -181,6 +208,7 @@ func (r *tailReader) fetchTail(task *eventloop.Task, queue *FetchQueue) error {
 	var reads []*tailRead
 	for hasFailed := false; ; {
 		start, end := r.getStart(), r.receiver.GetValidEnd(r.offer)
+		end = min(end, store.Sequence(r.tail.getAnsweredEnd(r.node, r.offer, m.getTime()))) // A report can follow the offer.
 		switch isLogArriving := !r.hasEpochEnded() && r.receiver.IsLogArriving(); {
 		case len(reads) == 0 && start >= end:
 			return nil

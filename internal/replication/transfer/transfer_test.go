@@ -175,3 +175,21 @@ func TestScannedVersionsKeepTheirReceipts(t *testing.T) {
 		t.Errorf("receipts=%v, expected %v", actual, expected)
 	}
 }
+
+// The source has announced the ranges (0, 6] and (8, 10], and has closed that hole before the scan.
+func TestFetchRefusesASourceThatHasJoinedItsRanges(t *testing.T) {
+	owner, standby := startNodePair(t, 10)
+	owner.RaiseHorizon(8)
+	source := &wire.FetchSource{Node: "owner", Horizon: 8, Ranges: EncodeRanges([]store.Range{{End: 6}, {Start: 8, End: 10}})}
+	fetch := &wire.GroupFetch{GroupId: testGroupID, Epoch: 1, Fork: 6, Sources: []*wire.FetchSource{source}}
+	standby.state.IsSealed = true
+	standby.runTask(func(task *eventloop.Task) {
+		response := standby.manager.FetchGroups(task, &wire.FetchRequest{Groups: []*wire.GroupFetch{fetch}})
+		if text := response.Results[0].Error; !strings.Contains(text, errVersionsDiscarded.Error()) {
+			t.Errorf("error=%q, expected %q", text, errVersionsDiscarded)
+		}
+	})
+	if completeEnd := standby.group.getCompleteEnd(); completeEnd != 0 {
+		t.Errorf("completeEnd=%d, expected 0", completeEnd)
+	}
+}
