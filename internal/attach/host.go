@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -68,6 +69,8 @@ type Host struct {
 	entries map[string]*entry
 	// reservedNames are being added or removed.
 	reservedNames map[string]struct{}
+	// isSaveDue makes the next update of the bounds save the state.
+	isSaveDue bool
 }
 
 // RunHost resumes the attachments that directory lists, calls reportReady, and serves them and the
@@ -104,6 +107,8 @@ func RunHost(ctx context.Context, opener *Opener, directory string, reportReady 
 		opener: opener, directory: directory, serviceName: serviceName, bootID: strings.TrimSpace(string(bootID)),
 		entries: map[string]*entry{}, reservedNames: map[string]struct{}{},
 	}
+	_, linkError := os.Readlink(filepath.Join(directory, positionLinkName))
+	isAfterKill := linkError == nil
 	if h.positionDirectory, err = openPositionDirectory(directory); err != nil {
 		return errors.Join(err, listener.Close())
 	}
@@ -112,20 +117,37 @@ func RunHost(ctx context.Context, opener *Opener, directory string, reportReady 
 	}
 	h.mutex.Lock()
 	for _, saved := range records {
-		h.startEntry(&entry{record: saved, device: devices[saved.DeviceID]})
+		e := &entry{record: saved, host: h}
+		if survivor := devices[saved.DeviceID]; survivor != nil {
+			e.device = survivor
+		}
+		if isAfterKill && e.IsDevice {
+			e.restoreDeviceRecord()
+		}
+		h.startEntry(e)
 	}
 	h.mutex.Unlock()
 	reportReady()
 	stopUpdates := h.startBoundUpdates()
 	err = h.serveControl(ctx, listener)
-	stopUpdates()
+	return errors.Join(err, h.stopAndSave(stopUpdates))
+}
+
+// stopAndSave ends every entry, and moves the positions and the journals to the host's directory.
+// After an error, the next run finds their files, as after a kill. No handler may run.
+func (h *Host) stopAndSave(stopUpdates func()) error {
 	for _, e := range h.entries {
 		e.cancel(nil)
 	}
+	defer h.startDiscardingRequests()()
+	stopUpdates()
 	for _, e := range h.entries {
 		<-e.done
 	}
-	return errors.Join(err, h.saveJournals(), h.saveNewestWrites())
+	if err := errors.Join(h.saveJournals(), h.saveNewestWrites()); err != nil {
+		return err
+	}
+	return errors.Join(os.Remove(filepath.Join(h.directory, positionLinkName)), os.RemoveAll(h.getPositionDirectory()))
 }
 
 // reserveName excludes other changes of name until the caller calls releaseName.
@@ -311,6 +333,7 @@ func (h *Host) listAttachments(context.Context, struct{}) ([]Status, error) {
 }
 
 // saveState returns once the state file has every earlier change. Concurrent calls share one write.
+// No device may wait for the caller: see host_waiting_devices.go.
 func (h *Host) saveState() error {
 	changeNumber := h.changeCount.Add(1)
 	h.saveMutex.Lock()

@@ -19,7 +19,7 @@ func HasData(ctx context.Context, directory, name string, offset, length int64) 
 	return callHost[bool](ctx, directory, hasDataPath, hasDataRequest{name, offset, max(0, length), length < 0})
 }
 
-func (h *Host) hasData(_ context.Context, request hasDataRequest) (bool, error) {
+func (h *Host) hasData(ctx context.Context, request hasDataRequest) (bool, error) {
 	h.mutex.Lock()
 	var proxy *Proxy
 	if e := h.entries[request.Name]; e != nil {
@@ -32,5 +32,18 @@ func (h *Host) hasData(_ context.Context, request hasDataRequest) (bool, error) 
 	if request.IsUnbounded {
 		request.Length = proxy.Device.GetSize() - request.Offset
 	}
-	return proxy.Device.HasData(request.Offset, request.Length)
+	// The requests wait for an owner until the attachment ends, and a stop first waits for this handler.
+	var hasData bool
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		hasData, err = proxy.Device.HasData(request.Offset, request.Length)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return hasData, err
+	case <-ctx.Done():
+		return false, fmt.Errorf("block status of volume %q: %w", request.Name, ctx.Err())
+	}
 }

@@ -15,13 +15,23 @@ import (
 // device after each change, and reads it.
 const lastCloseTimeout = 5 * time.Second
 
+// hostDevice is the part of device.Device that an entry uses.
+type hostDevice interface {
+	kernelDevice
+	GetPath() string
+	GetGeneration() uint64
+	IsRemoved() bool
+	DisconnectNow() error
+	DisconnectIfUnused(context.Context) error
+}
+
 // checkCachedGeneration refuses proxy if the kernel may have cached the data of another generation.
 func (e *entry) checkCachedGeneration(proxy *Proxy) error {
-	if e.device == nil || e.device.Identity.Generation == proxy.getGeneration() {
+	if e.device == nil || e.device.GetGeneration() == proxy.getGeneration() {
 		return nil
 	}
 	return fmt.Errorf("%w: volume %q went from generation %d to %d while no process served %s",
-		client.ErrGenerationChanged, e.Name, e.device.Identity.Generation, proxy.getGeneration(), e.device.GetPath())
+		client.ErrGenerationChanged, e.Name, e.device.GetGeneration(), proxy.getGeneration(), e.device.GetPath())
 }
 
 // serveDevice serves the kernel's device until ctx ends, or the device can never be connected again.

@@ -46,6 +46,8 @@ type record struct {
 	// host serves, it is a bound with unknownSequence, which was saved in the boot BootID.
 	NewestWrite client.WritePosition `json:"newest_write,omitzero"`
 	BootID      string               `json:"boot_id,omitempty"`
+	// LastEpoch is the epoch of the last bound. A kill can make it the bound of a device again.
+	LastEpoch uint64 `json:"last_epoch,omitempty"`
 	// Failure is why the attachment has ended permanently, or empty.
 	Failure string `json:"failure,omitempty"`
 	// IsReleasePending means that the attachment has failed, and that the cluster may still list it.

@@ -38,7 +38,7 @@ type entry struct {
 	// isBoundTracked is set while proxy.Device can acknowledge writes.
 	isBoundTracked bool
 	// device is nil unless the kernel has had one for this entry during this run.
-	device *device.Device
+	device hostDevice
 	// deviceSizeBytes is 0 unless device is connected to proxy.
 	deviceSizeBytes uint64
 	firstResult     chan deviceResult
@@ -202,19 +202,35 @@ func (e *entry) saveAttachmentID(id uint64) {
 	e.host.mutex.Lock()
 	e.AttachmentID = id
 	e.host.mutex.Unlock()
-	e.logError("saving the state failed", e.host.saveState())
+	e.saveRecord()
 }
 
 // recordFailure ends the entry permanently.
 func (e *entry) recordFailure(err error) {
 	// A fenced attachment is gone, or is a reservation that must stay for this host.
-	e.recordError(err, func() { e.Failure, e.IsReleasePending = err.Error(), !errors.Is(err, client.ErrFenced) })
-	e.logError("disconnecting the device failed", e.disconnectDevice())
+	e.applyError(err, func() { e.Failure, e.IsReleasePending = err.Error(), !errors.Is(err, client.ErrFenced) })
+	if e.device != nil {
+		e.logError("writing the failure file failed", e.writeFailureFile())
+		e.logError("disconnecting the device failed", e.disconnectDevice())
+	}
+	saveError := e.host.saveState()
+	e.logError("saving the state failed", saveError)
+	if saveError == nil && e.device != nil {
+		e.logError("removing the failure file failed", removeIfPresent(e.getFailurePath()))
+	}
 }
 
 // recordError notes that err has ended the proxy or its opening. It saves the effect of
 // changeRecord, unless that is nil.
 func (e *entry) recordError(err error, changeRecord func()) {
+	e.applyError(err, changeRecord)
+	if changeRecord != nil {
+		e.logError("saving the state failed", e.host.saveState())
+	}
+}
+
+// applyError is recordError without the write of the state file.
+func (e *entry) applyError(err error, changeRecord func()) {
 	if err.Error() != e.lastError {
 		e.logError("not serving", err)
 	}
@@ -225,9 +241,6 @@ func (e *entry) recordError(err error, changeRecord func()) {
 	e.proxy, e.deviceSizeBytes, e.lastError = nil, 0, err.Error()
 	e.host.mutex.Unlock()
 	e.reportResult(err)
-	if changeRecord != nil {
-		e.logError("saving the state failed", e.host.saveState())
-	}
 }
 
 func (e *entry) logError(message string, err error) {

@@ -30,7 +30,7 @@ func (r *record) setPositionBound(volume *client.Device, bootID string) (isChang
 	identity := volume.GetJournalIdentity()
 	bound := client.WritePosition{Generation: identity.Generation, Epoch: identity.Epoch, Sequence: unknownSequence}
 	isChanged = r.NewestWrite != bound || r.BootID != bootID
-	r.NewestWrite, r.BootID = bound, bootID
+	r.NewestWrite, r.BootID, r.LastEpoch = bound, bootID, bound.Epoch
 	return isChanged
 }
 
@@ -41,11 +41,19 @@ func (e *entry) savePositionBound(volume *client.Device) {
 	e.isBoundTracked = true
 	e.host.mutex.Unlock()
 	if isChanged {
-		e.logError("saving the state failed", e.host.saveState())
+		e.saveRecord()
 	}
 }
 
-// startBoundUpdates saves the bounds after their epochs have changed, until stopUpdates returns.
+// restorePositionBound follows a kill. The killed run may have acknowledged a device's writes before
+// it had replaced the position of the last stop by a bound. A record of 77829a80 has no LastEpoch.
+func (r *record) restorePositionBound(bootID string) {
+	if r.NewestWrite.Sequence != unknownSequence && r.LastEpoch != 0 {
+		r.NewestWrite.Epoch, r.NewestWrite.Sequence, r.BootID = r.LastEpoch, unknownSequence, bootID
+	}
+}
+
+// startBoundUpdates saves the state after a bound has changed or isSaveDue was set, until stopUpdates returns.
 func (h *Host) startBoundUpdates() (stopUpdates func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
@@ -69,6 +77,7 @@ func (h *Host) startBoundUpdates() (stopUpdates func()) {
 func (h *Host) updatePositionBounds() (isChanged bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	isChanged, h.isSaveDue = h.isSaveDue, false
 	for _, e := range h.entries {
 		if e.isBoundTracked && e.setPositionBound(e.proxy.Device, h.bootID) {
 			isChanged = true

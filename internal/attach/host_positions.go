@@ -83,14 +83,19 @@ func openPositionDirectory(hostDirectory string) (string, error) {
 			return path, nil
 		}
 	}
-	if err := removeIfPresent(linkPath); err != nil {
+	// The link is replaced atomically, since its absence means that the last run has saved its positions.
+	temporaryPath := linkPath + ".new"
+	if err := removeIfPresent(temporaryPath); err != nil {
 		return "", err
 	}
 	path, err := os.MkdirTemp(sharedMemoryDirectory, positionDirectoryPrefix)
 	if err != nil {
 		return "", err
 	}
-	if err := os.Symlink(path, linkPath); err != nil {
+	if err = os.Symlink(path, temporaryPath); err == nil {
+		err = os.Rename(temporaryPath, linkPath)
+	}
+	if err != nil {
 		return "", errors.Join(err, os.Remove(path))
 	}
 	return path, nil
@@ -164,7 +169,7 @@ func (e *entry) trackNewestWrite(volume *client.Device) (stopTracking func(), er
 		stopJournal()
 		e.host.mutex.Lock()
 		defer e.host.mutex.Unlock()
-		e.isBoundTracked = false
+		e.isBoundTracked, e.LastEpoch = false, volume.GetJournalIdentity().Epoch
 		e.NewestWrite, e.BootID = position.loadPosition(), "" // The file may have been deleted.
 	}, nil
 }
@@ -178,6 +183,9 @@ func (e *entry) loadNewestWrite() (client.WritePosition, error) {
 	defer unmap()
 	if newest := position.loadPosition(); newest.Generation != 0 {
 		return newest, nil
+	}
+	if e.device != nil && e.NewestWrite.Sequence != unknownSequence {
+		position.advancePosition(e.NewestWrite) // After a kill, restorePositionBound discards that of the state file.
 	}
 	return e.NewestWrite, nil
 }
@@ -203,7 +211,7 @@ func (e *entry) checkNewestWrite(proxy *Proxy, newest client.WritePosition) erro
 	return nil
 }
 
-// saveNewestWrites moves the positions to the state file. It requires that every entry has ended.
+// saveNewestWrites copies the positions to the state file. It requires that every entry has ended.
 func (h *Host) saveNewestWrites() error {
 	var loadErrors []error
 	h.mutex.Lock()
@@ -212,8 +220,5 @@ func (h *Host) saveNewestWrites() error {
 		e.NewestWrite, loadErrors = newest, append(loadErrors, err)
 	}
 	h.mutex.Unlock()
-	if err := errors.Join(errors.Join(loadErrors...), h.saveState()); err != nil {
-		return err
-	}
-	return errors.Join(os.RemoveAll(h.getPositionDirectory()), os.Remove(filepath.Join(h.directory, positionLinkName)))
+	return errors.Join(errors.Join(loadErrors...), h.saveState())
 }

@@ -13,6 +13,9 @@ import (
 	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
 )
 
+// nbdtest.Controller lists no attachment that a host could resume.
+const unrecordedAttachmentID = 2
+
 // hostFixture is a host whose state file has one attachment, of the volume db.
 type hostFixture struct {
 	t              *testing.T
@@ -36,7 +39,6 @@ func createHostFixture(t *testing.T, isShared bool) hostFixture {
 
 // startHost returns once the attachment serves or has failed. failure is empty in the first case.
 func (f hostFixture) startHost() (stopHost func(), failure string) {
-	const unrecordedAttachmentID = 2 // nbdtest.Controller lists no attachment that a host could resume.
 	records := f.loadState()
 	records[0].AttachmentID = unrecordedAttachmentID
 	nbdtest.RequireSuccess(f.t, saveRecords(f.directory, records))

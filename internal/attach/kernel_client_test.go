@@ -168,8 +168,7 @@ func TestKernelDeviceOfAnotherGenerationIsNotResumed(t *testing.T) {
 	owner.controller.EditVolume("db", func(volume *epochvolv1.Volume) { volume.Generation = 2 })
 	k, _ := startKernelClient(t, owner)
 	for generation, expected := range map[uint64]bool{1: true, 2: false, 3: true} {
-		e := &entry{record: record{Target: k.proxy.target}, device: &device.Device{}}
-		e.device.Identity.Generation = generation
+		e := &entry{record: record{Target: k.proxy.target}, device: &device.Device{Identity: device.Identity{Generation: generation}}}
 		if err := e.checkCachedGeneration(k.proxy); e.isPermanent(err) != expected {
 			t.Errorf("the device of generation %d has err=%v, expected isPermanent=%t", generation, err, expected)
 		}

@@ -85,6 +85,9 @@ func CreateDevice(identity Identity, export Export) (*Device, error) {
 // GetPath returns /dev/nbdN.
 func (d *Device) GetPath() string { return fmt.Sprintf("/dev/nbd%d", d.index) }
 
+// GetGeneration returns that of the volume when the device was created.
+func (d *Device) GetGeneration() uint64 { return d.Identity.Generation }
+
 func (d *Device) getAttributePath(name string) string {
 	return fmt.Sprintf("%s/nbd%d/%s", sysfsDirectory, d.index, name)
 }

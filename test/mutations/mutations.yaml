@@ -3817,8 +3817,8 @@
   test: TestKernelDeviceOfAnotherGenerationIsNotResumed
   edits:
     - file: internal/attach/host_device.go
-      old: "e.device.Identity.Generation == proxy.getGeneration()"
-      new: "e.device.Identity.Generation <= proxy.getGeneration()"
+      old: "e.device.GetGeneration() == proxy.getGeneration()"
+      new: "e.device.GetGeneration() <= proxy.getGeneration()"
 - name: failed-device-stays-connected
   rule: A failed attachment fails its device's waiting requests
   package: ./test/e2e
