@@ -52,6 +52,8 @@ type serverBudget struct {
 	waiters            fairqueue.Queue[*requestWaiter]
 	usedOverdraftBytes int64
 	usedReserveBytes   int64
+	// reserveWaiters are those of waiters whose volume and client have answered, in that order.
+	reserveWaiters []*requestWaiter
 	// overdraftProgressTime is when the overdraft was last released in part, or unused.
 	overdraftProgressTime time.Time
 }
@@ -86,8 +88,6 @@ type connectionBudget struct {
 	used     amounts
 	requests budgetUsage
 	released chan struct{}
-	// probeExport is connection.probeExport.
-	probeExport func(onReply func())
 }
 
 // SharedBudget is the memory of several servers, which count as one in the shares of tenants and volumes.

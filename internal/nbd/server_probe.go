@@ -29,6 +29,10 @@ func (s *replySender) arrangeProbes(isStopping bool) {
 func (s *replySender) admitReply(request *serverRequest) bool {
 	c := s.connection
 	switch probeCount := uint8(c.probeCount.Load()); {
+	case request.precedesAdmission: // The connection has no other request, so probeCount is 0.
+		if request.header.command.IsModification() {
+			c.probeCount.Store(1)
+		}
 	case request.replyPart == replyProbe:
 		if probeCount == maxProbeCount {
 			c.logFailure("NBD connection closed", fmt.Errorf(

@@ -32,7 +32,7 @@ func appendReply(batch *outputBatch, request *serverRequest, features negotiated
 		errno = errnoIO
 	}
 
-	output := batch.headers
+	output, start, payloadIndex := batch.headers, len(batch.headers), len(batch.payloads)
 	isStructured := features.hasStructuredReplies && (header.command == CommandRead || header.command == CommandBlockStatus)
 	switch {
 	case isStructured && errno != 0:
@@ -40,6 +40,12 @@ func appendReply(batch *outputBatch, request *serverRequest, features negotiated
 		output = byteOrder.AppendUint16(byteOrder.AppendUint32(output, errno), 0)
 	case isStructured && header.command == CommandRead:
 		appendReadChunks(batch, header, request.Data)
+		if request.replyPart == replyAfterProbe {
+			batch.headers = slices.Delete(batch.headers, start, start+1)
+			for index := payloadIndex; index < len(batch.payloads); index++ {
+				batch.payloads[index].headerOffset--
+			}
+		}
 		return
 	case isStructured:
 		output = appendBlockStatus(output, request)
@@ -50,7 +56,7 @@ func appendReply(batch *outputBatch, request *serverRequest, features negotiated
 	default:
 		output = appendReplyHeader(output, magicSimpleReply, errno, header.cookie)
 	}
-	if start, index := len(batch.headers), int(request.probeIndex); request.replyPart == replyProbe {
+	if index := int(request.probeIndex); request.replyPart == replyProbe {
 		output = append(output[:start], output[start+index])
 	} else if request.replyPart == replyAfterProbe {
 		output = slices.Delete(output, start, start+index+1)

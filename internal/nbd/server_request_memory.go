@@ -2,6 +2,7 @@ package nbd
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/socketio"
@@ -41,10 +42,10 @@ type requestWaiter struct {
 	budget    *connectionBudget
 	costBytes int64
 	// usage is set before granted is closed.
-	usage                budgetUsage
-	granted              chan struct{}
-	isCanceled           bool
-	isEligibleForReserve bool
+	usage   budgetUsage
+	granted chan struct{}
+	// isWithdrawn marks an item of the queue that was canceled, or has got the reserve.
+	isWithdrawn bool
 }
 
 // acquireRequest returns no usage if the request has to wait. One goroutine acquires, and any may release.
@@ -54,15 +55,15 @@ func (b *connectionBudget) acquireRequest(costBytes int64) budgetUsage {
 	return b.acquireShared(costBytes)
 }
 
-// awaitRequest returns once the request is admitted, or ctx ends.
-func (b *connectionBudget) awaitRequest(ctx context.Context, costBytes int64) (budgetUsage, error) {
+// awaitRequest returns once the request is admitted, or ctx ends. Only a host calls probe.
+func (b *connectionBudget) awaitRequest(ctx context.Context, costBytes int64, probe reserveProbe) (budgetUsage, error) {
 	for {
 		if usage := b.acquireRequest(costBytes); usage.requestCount > 0 {
 			return usage, nil
 		}
 		// Only a request that no reply of its own connection can admit waits in the server's queue.
 		if !b.hasRequests() {
-			return b.awaitTurn(ctx, costBytes)
+			return b.awaitTurn(ctx, costBytes, probe)
 		}
 		if !awaitSignal(ctx, b.released) {
 			return budgetUsage{}, context.Cause(ctx)
@@ -70,7 +71,7 @@ func (b *connectionBudget) awaitRequest(ctx context.Context, costBytes int64) (b
 	}
 }
 
-func (b *connectionBudget) awaitTurn(ctx context.Context, costBytes int64) (budgetUsage, error) {
+func (b *connectionBudget) awaitTurn(ctx context.Context, costBytes int64, probe reserveProbe) (budgetUsage, error) {
 	s := b.server
 	waiter := &requestWaiter{budget: b, costBytes: costBytes, granted: make(chan struct{})}
 	s.mutex.Lock()
@@ -79,7 +80,7 @@ func (b *connectionBudget) awaitTurn(ctx context.Context, costBytes int64) (budg
 	needsReserve := s.hasReserve && waiter.usage.requestCount == 0
 	s.mutex.Unlock()
 	if needsReserve && ctx.Err() == nil {
-		s.requestReserve(ctx, waiter)
+		s.requestReserve(ctx, waiter, probe)
 	}
 	select {
 	case <-waiter.granted:
@@ -87,10 +88,11 @@ func (b *connectionBudget) awaitTurn(ctx context.Context, costBytes int64) (budg
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.reserveWaiters = slices.DeleteFunc(s.reserveWaiters, func(w *requestWaiter) bool { return w == waiter })
 	if waiter.usage.requestCount > 0 {
 		return waiter.usage, nil
 	}
-	waiter.isCanceled = true
+	waiter.isWithdrawn = true
 	s.admitWaiters(nil)
 	return budgetUsage{}, context.Cause(ctx)
 }
@@ -149,7 +151,7 @@ func (s *serverBudget) admitWaiters(releasingTenant *tenantAccount) {
 	isFirstInTurn := true
 	for flow := s.waiters.GetNextFlow(); flow != nil; flow = s.waiters.GetNextFlow() {
 		w := flow.PeekItem()
-		if w.isCanceled {
+		if w.isWithdrawn {
 			flow.PopItem(0)
 			continue
 		}
@@ -159,9 +161,6 @@ func (s *serverBudget) admitWaiters(releasingTenant *tenantAccount) {
 		if w.usage.requestCount == 0 && isEligible && isFirstInTurn && fitsOverdraft {
 			w.usage = w.budget.chargeUsage(budgetUsage{requestCount: 1, overdraftBytes: w.costBytes})
 		}
-		if w.usage.requestCount == 0 && w.isEligibleForReserve && s.usedReserveBytes == 0 {
-			w.usage = w.budget.chargeUsage(budgetUsage{requestCount: 1, reserveBytes: w.costBytes})
-		}
 		if w.usage.requestCount > 0 {
 			close(flow.PopItem(w.costBytes).granted)
 		} else {
@@ -170,6 +169,7 @@ func (s *serverBudget) admitWaiters(releasingTenant *tenantAccount) {
 		}
 	}
 	s.waiters.ResumeAll()
+	s.grantReserve()
 }
 
 // isEligibleForOverdraft excludes a host's small requests for a node that is not answering,

@@ -14,6 +14,8 @@ type serverRequest struct {
 	replyPart   replyPart
 	// probeIndex is the index in the reply of the last byte that a probe sends.
 	probeIndex uint8
+	// precedesAdmission marks the probe of a request that waits for memory.
+	precedesAdmission bool
 	// clientNumber is the acceptNumber of the request's client. It is 0 for a proxy's client unless
 	// isFirstOfClient marks the client's first request for which AccessesData is true.
 	clientNumber    uint64

@@ -1,11 +1,18 @@
 package nbd_test
 
 import (
+	"bytes"
+	"context"
+	"crypto/rand"
 	"fmt"
+	"io"
+	"net"
 	"testing"
+	"time"
 
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 func TestLargeRequestProceedsBesideLargeStalledRequests(t *testing.T) {
@@ -48,4 +55,94 @@ func checkReadBesideStalledRequests(t *testing.T, stalledCount, nodeCount int, s
 		})
 		nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, replies))
 	}
+}
+
+// stalledClients is a host whose memory is held by clients that neither read nor write.
+type stalledClients struct{ fixture }
+
+const stalledRequestBytes = 8 << 20
+
+func startStalledClients(t *testing.T, listener net.Listener, command uint16) stalledClients {
+	const clientCount = 24
+	backend := nbdtest.NewBackend()
+	options := nbd.ServerOptions{
+		Backend: backend, SharedBudget: nbd.NewSharedBudget(160<<20, nbd.DefaultMaxSocketBytes), Limits: nbd.Limits{TransferTimeout: time.Hour},
+	}
+	f := stalledClients{fixture{Server: nbdtest.StartServerOnListener(t, listener, options), backend: backend}}
+	for index := range clientCount {
+		socket, err := net.Dial(listener.Addr().Network(), f.Address)
+		nbdtest.RequireSuccess(t, err)
+		t.Cleanup(func() { _ = socket.Close() })
+		name := fmt.Sprint("stalled-", index)
+		f.addVolume(name)
+		_, err = socket.Write(encodeFields(uint32(3), encodeOption(1, name)))
+		nbdtest.RequireSuccess(t, err)
+		_, err = io.ReadFull(socket, make([]byte, 18+10))
+		nbdtest.RequireSuccess(t, err)
+		_, err = socket.Write(encodeRequest(0, command, 0, stalledRequestBytes))
+		nbdtest.RequireSuccess(t, err)
+	}
+	nbdtest.WaitUntil(t, "each stalled request was admitted or waited", func() bool {
+		return int(f.GetPooledBytes()/stalledRequestBytes)+f.GetWaiterCount() == clientCount
+	})
+	return f
+}
+
+func (f stalledClients) addVolume(name string) {
+	volume := nbdtest.NewVolume(stalledRequestBytes)
+	volume.SetInfo(nbd.ExportInfo{SizeBytes: stalledRequestBytes, Tenant: "east-1", Volume: name})
+	f.backend.AddVolume(name, volume)
+}
+
+func TestRequestProceedsBesideStalledClientsOfItsNode(t *testing.T) {
+	for _, network := range []string{"unix", "tcp"} {
+		for name, command := range map[string]uint16{"readers": 0, "writers": 1} {
+			t.Run(network+" "+name, func(t *testing.T) {
+				t.Parallel()
+				listener, err := net.Listen(network, map[string]string{"unix": "@" + rand.Text(), "tcp": "127.0.0.1:0"}[network])
+				nbdtest.RequireSuccess(t, err)
+				f := startStalledClients(t, listener, command)
+				f.addVolume("healthy")
+				uri := nbd.URI{Address: f.Address, ExportName: "healthy", IsUnix: network == "unix"}
+				client, err := nbd.DialExport(t.Context(), uri.String(), nbd.DialOptions{UseBlockStatus: name == "readers"}) // That selects structured replies.
+				nbdtest.RequireSuccess(t, err)
+				defer client.Close()
+				checkPipelinedRequests(t, client)
+			})
+		}
+	}
+}
+
+// checkPipelinedRequests follows each large request with small ones, whose replies must not interrupt the large one's.
+func checkPipelinedRequests(t *testing.T, client *nbd.Client) {
+	expected, actual := generateBytes(stalledRequestBytes), make([]byte, stalledRequestBytes)
+	clear(expected[8192:16384]) // A structured reply has a hole here.
+	for _, large := range []*nbd.Request{{Command: nbd.CommandWrite, Data: expected}, {Command: nbd.CommandRead, Data: actual}} {
+		large.Length = stalledRequestBytes
+		requests, replies := []*nbd.Request{large, {Command: nbd.CommandRead, Length: 1}, {Command: nbd.CommandFlush}}, make(chan error, 3)
+		for _, request := range requests {
+			request.OnComplete = func(request *nbd.Request) { replies <- request.Err }
+			client.SubmitRequest(request)
+		}
+		for range requests {
+			nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, replies))
+		}
+	}
+	if !bytes.Equal(actual, expected) {
+		t.Error("the read differs from the write")
+	}
+}
+
+func TestRequestProceedsBesideStalledRemoteProcesses(t *testing.T) {
+	t.Parallel()
+	f := startStalledClients(t, nbdtest.OpenRemoteListener(t), 0)
+	f.addVolume("healthy")
+	client, data := f.dialExport(t, "healthy", nbd.DialOptions{}), make([]byte, stalledRequestBytes)
+	var err error
+	for deadline := time.Now().Add(30 * time.Second); err == nil && time.Now().Before(deadline); {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		err = client.WriteData(ctx, data, 0)
+		cancel()
+	}
+	knownissue.ExpectFailure(t, "Hundreds of stopped remote clients delay a host's large requests", err, "deadline exceeded")
 }

@@ -15,7 +15,7 @@ func enqueueRequest(server *serverBudget, node string, costBytes int64) *request
 	account := requireValue(server.openAccount(ExportInfo{Tenant: node, Volume: fmt.Sprint(len(server.volumes))}))
 	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
-	usage, err := account.awaitRequest(ctx, costBytes)
+	usage, err := account.awaitRequest(ctx, costBytes, nil)
 	waiter := &requestWaiter{budget: account, costBytes: costBytes, usage: usage, granted: make(chan struct{})}
 	if err != nil {
 		account.volume.waiters.PushItem(waiter)

@@ -26,49 +26,63 @@ type socketQuery struct {
 
 // socketDescription is a netlink message with an inet_diag_msg.
 type socketDescription struct {
-	Header unix.NlMsghdr
-	_      [4]byte
-	ID     socketID
-	_      [16]byte
-	Inode  uint32
+	Header      unix.NlMsghdr
+	_           [4]byte
+	ID          socketID
+	_           [4]byte
+	UnreadBytes uint32
+	_           [8]byte
+	// Inode is 0 if no process has the socket open.
+	Inode uint32
 }
 
 // CheckLocalPeerOpen is CheckPeerOpen for a peer in this network namespace, whose close it also
 // reports if the FIN is behind unsent data. isLocal is false for any other peer.
 func CheckLocalPeerOpen(connection net.Conn) (isLocal bool, _ error) {
 	if connection.LocalAddr().Network() != "unix" {
-		switch inode, isFound := findPeerInode(connection); {
+		switch peer, isFound := findPeerSocket(connection); {
 		case !isFound:
 			return false, nil
-		case inode == 0:
+		case peer.Inode == 0:
 			return true, unix.ECONNRESET
 		}
 	}
 	return true, CheckPeerOpen(connection)
 }
 
-// findPeerInode looks up the other end of a TCP connection with sock_diag(7).
-// inode is 0 if no process has that socket open.
-func findPeerInode(connection net.Conn) (inode uint32, isFound bool) {
+// HasPeerReadOutput reports whether the peer's process has read all output. For a peer in another network
+// namespace, it reports whether that kernel has acknowledged it.
+func HasPeerReadOutput(connection net.Conn) bool {
+	if byteCount, err := CountUnacknowledgedBytes(connection); err != nil || byteCount > 0 {
+		return false
+	}
+	if connection.LocalAddr().Network() == "unix" {
+		return true
+	}
+	peer, isFound := findPeerSocket(connection)
+	return !isFound || peer.UnreadBytes == 0
+}
+
+// findPeerSocket looks up the other end of a TCP connection with sock_diag(7).
+func findPeerSocket(connection net.Conn) (description socketDescription, isFound bool) {
 	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_SOCK_DIAG)
 	if err != nil {
-		return 0, false
+		return description, false
 	}
 	defer unix.Close(descriptor)
 	query := createPeerQuery(connection)
 	message, _ := binary.Append(nil, binary.NativeEndian, query) // The type has a fixed size.
 	if _, err := unix.Write(descriptor, message); err != nil {
-		return 0, false
+		return description, false
 	}
 	// The kernel replies within the write. The read discards the attributes after the description.
-	var description socketDescription
 	message = make([]byte, binary.Size(description))
 	if _, err := unix.Read(descriptor, message); err != nil {
-		return 0, false
+		return description, false
 	}
 	_, _ = binary.Decode(message, binary.NativeEndian, &description)
 	// The lookup can also return a listener, which has no remote port.
-	return description.Inode, description.Header.Type == unix.SOCK_DIAG_BY_FAMILY && description.ID.RemotePort == query.ID.RemotePort
+	return description, description.Header.Type == unix.SOCK_DIAG_BY_FAMILY && description.ID.RemotePort == query.ID.RemotePort
 }
 
 func createPeerQuery(connection net.Conn) socketQuery {
