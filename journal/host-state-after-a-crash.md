@@ -32,5 +32,5 @@ The position matters only if the cluster has missed a restored disk. That always
 A client can have survived if the machine has not rebooted, or if the attachment listens on a non-loopback address. A tunnel to a local socket hides a remote client.
 The saved epoch follows the device's within a second, so that earlier moves cause no refusal. After a resumption the bound is not inherited: the owner has then reported to a controller, which would notice an older disk.
 
-**Cost.** No request pays anything. The state file is written at each start, and at most once a second while volumes change their owners.
+**Cost.** No request pays anything. The state file is written at each start ([for a device, after its reconnection](bugs/waiting-devices-block-host-sync.md)), and at most once a second while volumes change their owners.
 An attachment with remote clients now fails if its host crashes and its volume changes its owner before the host is back, even if nothing is lost. That includes the crash of a machine that is both. It needs `allow_plaintext_nbd`.

@@ -63,10 +63,11 @@ func (s *serverBudget) grantReserve() {
 	}
 }
 
+// isOverdraftStalled includes an unused overdraft, which a small request gets only after a release by its node.
 func (s *serverBudget) isOverdraftStalled() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.usedOverdraftBytes > 0 && time.Since(s.overdraftProgressTime) >= overdraftStallTimeout
+	return time.Since(s.overdraftProgressTime) >= overdraftStallTimeout
 }
 
 // probeExport reads one byte, and returns true after any result. It refuses a slow export,

@@ -62,8 +62,8 @@ type stalledClients struct{ fixture }
 
 const stalledRequestBytes = 8 << 20
 
-func startStalledClients(t *testing.T, listener net.Listener, command uint16) stalledClients {
-	const clientCount = 24
+func startStalledClients(t *testing.T, listener net.Listener, command uint16, requestBytes uint32) stalledClients {
+	clientCount := int(192 << 20 / requestBytes)
 	backend := nbdtest.NewBackend()
 	options := nbd.ServerOptions{
 		Backend: backend, SharedBudget: nbd.NewSharedBudget(160<<20, nbd.DefaultMaxSocketBytes), Limits: nbd.Limits{TransferTimeout: time.Hour},
@@ -79,11 +79,11 @@ func startStalledClients(t *testing.T, listener net.Listener, command uint16) st
 		nbdtest.RequireSuccess(t, err)
 		_, err = io.ReadFull(socket, make([]byte, 18+10))
 		nbdtest.RequireSuccess(t, err)
-		_, err = socket.Write(encodeRequest(0, command, 0, stalledRequestBytes))
+		_, err = socket.Write(encodeRequest(0, command, 0, requestBytes))
 		nbdtest.RequireSuccess(t, err)
 	}
 	nbdtest.WaitUntil(t, "each stalled request was admitted or waited", func() bool {
-		return int(f.GetPooledBytes()/stalledRequestBytes)+f.GetWaiterCount() == clientCount
+		return int(f.GetPooledBytes()/int64(requestBytes))+f.GetWaiterCount() == clientCount
 	})
 	return f
 }
@@ -101,7 +101,7 @@ func TestRequestProceedsBesideStalledClientsOfItsNode(t *testing.T) {
 				t.Parallel()
 				listener, err := net.Listen(network, map[string]string{"unix": "@" + rand.Text(), "tcp": "127.0.0.1:0"}[network])
 				nbdtest.RequireSuccess(t, err)
-				f := startStalledClients(t, listener, command)
+				f := startStalledClients(t, listener, command, stalledRequestBytes)
 				f.addVolume("healthy")
 				uri := nbd.URI{Address: f.Address, ExportName: "healthy", IsUnix: network == "unix"}
 				client, err := nbd.DialExport(t.Context(), uri.String(), nbd.DialOptions{UseBlockStatus: name == "readers"}) // That selects structured replies.
@@ -111,6 +111,20 @@ func TestRequestProceedsBesideStalledClientsOfItsNode(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Such requests get the overdraft only after a release, so it stays unused.
+func TestSmallRequestProceedsBesideStalledClientsOfItsNode(t *testing.T) {
+	const requestBytes = 2 << 20
+	t.Parallel()
+	listener, err := net.Listen("unix", "@"+rand.Text())
+	nbdtest.RequireSuccess(t, err)
+	f := startStalledClients(t, listener, 0, requestBytes)
+	f.addVolume("healthy")
+	client, err := nbd.DialExport(t.Context(), nbd.URI{Address: f.Address, ExportName: "healthy", IsUnix: true}.String(), nbd.DialOptions{})
+	nbdtest.RequireSuccess(t, err)
+	defer client.Close()
+	nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, submitWrites(client, 1, make([]byte, requestBytes))).Err)
 }
 
 // checkPipelinedRequests follows each large request with small ones, whose replies must not interrupt the large one's.
@@ -135,7 +149,7 @@ func checkPipelinedRequests(t *testing.T, client *nbd.Client) {
 
 func TestRequestProceedsBesideStalledRemoteProcesses(t *testing.T) {
 	t.Parallel()
-	f := startStalledClients(t, nbdtest.OpenRemoteListener(t), 0)
+	f := startStalledClients(t, nbdtest.OpenRemoteListener(t), 0, stalledRequestBytes)
 	f.addVolume("healthy")
 	client, data := f.dialExport(t, "healthy", nbd.DialOptions{}), make([]byte, stalledRequestBytes)
 	var err error

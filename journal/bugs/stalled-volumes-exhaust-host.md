@@ -42,3 +42,26 @@ does not get the reserve. The script's slowest read of 8 MiB then took 0.08 s. `
 idle account's first request leaves no margin. A node's limited volumes now have at most four accounts, by their rate. Since many nodes can still have many accounts,
 a request of any size can get the reserve. The cost is that volumes of one class share their memory. The script's slowest read took 0.07 s.
 `TestStalledVolumesWithDistinctLimitsLeaveMemoryToOtherNodes` and `TestSmallRequestProceedsBesideManyStalledShares` time out without the fix.
+
+## Stalled clients took the reserve
+
+**Found by** a later independent test of the clients. The clients of 400 volumes each requested 1 MiB and stopped reading. Another volume of their node then waited 28 s for 1 MiB.
+
+**Causes.** The probe showed only that the owner answers, so a stalled client's request got the reserve. The reserve also followed the queue's order, in which
+a stalled request of the same node can be first. A fix of these two passed the case only because it read 4 KiB first. Without that read it still took 27 s:
+no release had given a small request the overdraft, and an unused overdraft did not count as stalled.
+
+| Option | Outcome |
+|---|---|
+| Reset stalled clients after 2 s, as a node does | That was the first regression above. Not built |
+| Divide the reserve by bytes, or give stalled clients their own account | More stalled clients fill that too. Not built |
+| Prefer the newest request | A busy volume's request is as old as the stalled ones. Not built |
+| Send the first byte of the reply, and wait until the client has read it | Chosen. The byte does not depend on the result |
+
+`SIOCOUTQ` shows the read on a Unix socket, and `sock_diag` on a local TCP connection. For another network namespace only the acknowledgement is visible, which
+excludes a frozen machine but not a stopped process. That case stays open: `TestRequestProceedsBesideStalledRemoteProcesses`.
+
+**Cost.** Only requests that wait for memory pay. A connection is not read until its probed read is answered. A local client that reads nothing
+while it sends a large write does not get the reserve. A client that stalls after its probe still holds the reserve for 30 s.
+
+**Tests.** `TestRequestProceedsBesideStalledClientsOfItsNode` and `TestSmallRequestProceedsBesideStalledClientsOfItsNode`.

@@ -3684,6 +3684,78 @@
     - file: internal/attach/host_position_bounds.go
       old: "present.Epoch > bound.Epoch"
       new: "false"
+- name: device-waits-for-saved-bound
+  rule: No sync precedes the reconnection of a device
+  package: ./internal/attach
+  test: TestSurvivingDeviceIsServedBeforeStateIsSaved
+  edits:
+    - file: internal/attach/host_waiting_devices.go
+      old: "\tif e.device == nil {"
+      new: "\tif true {"
+- name: killed-host-trusts-position-of-stop
+  rule: After a kill, the position of the last stop does not prove a device's writes
+  package: ./internal/attach
+  test: TestKillBeforeBoundIsSavedHidesNoLoss
+  edits:
+    - file: internal/attach/host_waiting_devices.go
+      old: "e.restorePositionBound(e.host.bootID)"
+      new: ""
+- name: failed-device-waits-for-saved-failure
+  rule: No sync precedes the disconnection of a device
+  package: ./internal/attach
+  test: TestFailedDeviceIsDisconnectedBeforeStateIsSaved
+  edits:
+    - file: internal/attach/host_entry.go
+      old: "e.applyError(err, func() { e.Failure,"
+      new: "e.recordError(err, func() { e.Failure,"
+- name: killed-host-replaces-failed-device
+  rule: A device's failure survives a kill that precedes its sync
+  package: ./internal/attach
+  test: TestFailedDeviceIsDisconnectedBeforeStateIsSaved
+  edits:
+    - file: internal/attach/host_entry.go
+      old: "e.writeFailureFile()"
+      new: "nil"
+- name: stop-syncs-beside-devices-without-socket
+  rule: Each device has a socket during the syncs of a stop
+  package: ./internal/attach
+  test: TestStoppingHostReadsRequestsOfDevicesWhileItSaves
+  edits:
+    - file: internal/attach/host.go
+      old: "defer h.startDiscardingRequests()()"
+      new: ""
+- name: stop-deletes-unsaved-journals
+  rule: A stop deletes only the journal files that it has saved
+  package: ./internal/attach
+  test: TestStopKeepsJournalFilesThatItCannotSave
+  edits:
+    - file: internal/attach/host.go
+      old: "h.saveNewestWrites()); err != nil {"
+      new: "h.saveNewestWrites()); err != nil {\n_ = os.RemoveAll(h.getPositionDirectory())"
+- name: has-data-ignores-cancellation
+  rule: No handler delays a host's stop until an owner answers
+  package: ./internal/attach
+  test: TestHasDataReturnsAtCancellationWithoutOwner
+  edits:
+    - file: internal/attach/host_allocation.go
+      old: "<-ctx.Done()"
+      new: "<-context.Background().Done()"
+- name: stalled-client-gets-reserve
+  rule: Only a request whose client reads gets a host's reserve
+  package: ./internal/nbd
+  test: TestRequestProceedsBesideStalledClientsOfItsNode
+  edits:
+    - file: internal/nbd/server_request.go
+      old: " && c.probeClient(ctx, granted, request)"
+      new: ""
+- name: reply-interrupts-probed-read
+  rule: No reply lies between the first byte and the rest of another
+  package: ./internal/nbd
+  test: TestRequestProceedsBesideStalledClientsOfItsNode
+  edits:
+    - file: internal/nbd/server_request.go
+      old: "d.connection.budget.waitUntilIdle(d.connection.openContext)"
+      new: ""
 - name: unrecorded-encryption-is-cloned
   rule: The raw clone of an encrypted source needs an encrypted class, although the source's class is unknown
   package: ./test/e2e
