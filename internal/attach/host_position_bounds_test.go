@@ -7,10 +7,10 @@ import (
 	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
 )
 
-// startEpoch keeps the generation.
-func (f hostFixture) startEpoch(epoch, forkSequence uint64) {
+// startEpoch starts epoch 2, and keeps the generation.
+func (f hostFixture) startEpoch(forkSequence uint64) {
 	f.owner.controller.EditVolume("db", func(volume *epochvolv1.Volume) {
-		volume.Forks = []*epochvolv1.Fork{{Epoch: epoch, Sequence: forkSequence, IsLossless: true}}
+		volume.Forks = []*epochvolv1.Fork{{Epoch: 2, Sequence: forkSequence, IsLossless: true}}
 	})
 	f.owner.moveVolume()
 }
@@ -31,7 +31,7 @@ func TestHostWithoutPositionRefusesLaterEpoch(t *testing.T) {
 			stopHost, _ := f.startHost()
 			requireWrite(t, dialWriter(t, f.uri))
 			if test.isMovedBefore {
-				f.startEpoch(2, 2)
+				f.startEpoch(2)
 				nbdtest.WaitUntil(t, "the bound has epoch 2", func() bool { return f.loadState()[0].NewestWrite.Epoch == 2 })
 			}
 			stateAtCrash := f.loadState()
@@ -41,7 +41,7 @@ func TestHostWithoutPositionRefusesLaterEpoch(t *testing.T) {
 			}
 			nbdtest.RequireSuccess(t, saveRecords(f.directory, stateAtCrash))
 			if test.isMovedAfter {
-				f.startEpoch(2, 1)
+				f.startEpoch(1)
 			}
 			if _, failure := f.startHost(); failure != test.expectedFailure {
 				t.Errorf("the failure is %q, expected %q", failure, test.expectedFailure)

@@ -90,7 +90,7 @@ func restartAfterFork(t *testing.T, forkSequence uint64, isKilled bool) string {
 	f.endRun(stopHost, isKilled)
 	stopHost, _ = f.startHost() // A run without a write must keep the position.
 	f.endRun(stopHost, isKilled)
-	f.startEpoch(2, forkSequence)
+	f.startEpoch(forkSequence)
 	_, failure := f.startHost()
 	return failure
 }

@@ -86,7 +86,7 @@ func TestKillBeforeBoundIsSavedHidesNoLoss(t *testing.T) {
 				nbdtest.RequireSuccess(t, host.removePosition("db"))
 			}
 			if test.isMoved {
-				f.startEpoch(2, 2)
+				f.startEpoch(2)
 			}
 			killed.restoreDeviceRecord()
 			if _, err := resumeWithDevice(t, host, killed.record); !errors.Is(err, test.expectedError) {

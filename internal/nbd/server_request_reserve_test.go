@@ -88,10 +88,10 @@ func startStalledClients(t *testing.T, listener net.Listener, command uint16, re
 	return f
 }
 
-func (f stalledClients) addVolume(name string) {
+func (f stalledClients) addVolume(name string) *nbdtest.Volume {
 	volume := nbdtest.NewVolume(stalledRequestBytes)
 	volume.SetInfo(nbd.ExportInfo{SizeBytes: stalledRequestBytes, Tenant: "east-1", Volume: name})
-	f.backend.AddVolume(name, volume)
+	return f.backend.AddVolume(name, volume)
 }
 
 func TestRequestProceedsBesideStalledClientsOfItsNode(t *testing.T) {
@@ -102,7 +102,7 @@ func TestRequestProceedsBesideStalledClientsOfItsNode(t *testing.T) {
 				listener, err := net.Listen(network, map[string]string{"unix": "@" + rand.Text(), "tcp": "127.0.0.1:0"}[network])
 				nbdtest.RequireSuccess(t, err)
 				f := startStalledClients(t, listener, command, stalledRequestBytes)
-				f.addVolume("healthy")
+				delayLargeRequests(f.addVolume("healthy"))
 				uri := nbd.URI{Address: f.Address, ExportName: "healthy", IsUnix: network == "unix"}
 				client, err := nbd.DialExport(t.Context(), uri.String(), nbd.DialOptions{UseBlockStatus: name == "readers"}) // That selects structured replies.
 				nbdtest.RequireSuccess(t, err)
@@ -125,6 +125,16 @@ func TestSmallRequestProceedsBesideStalledClientsOfItsNode(t *testing.T) {
 	nbdtest.RequireSuccess(t, err)
 	defer client.Close()
 	nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, submitWrites(client, 1, make([]byte, requestBytes))).Err)
+}
+
+func delayLargeRequests(volume *nbdtest.Volume) {
+	volume.SetInterceptor(func(request *nbd.Request) {
+		if request.Length > 1 {
+			time.AfterFunc(100*time.Millisecond, func() { volume.ExecuteRequest(request) })
+		} else {
+			volume.ExecuteRequest(request)
+		}
+	})
 }
 
 // checkPipelinedRequests follows each large request with small ones, whose replies must not interrupt the large one's.
