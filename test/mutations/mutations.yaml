@@ -491,7 +491,7 @@
       new: "if o.mirror.isResponsive(now) && !o.mirror.isSlow() { limit = min(limit, max(o.confirmed, o.mirror.end)) }"
 - name: retire-slow-mirror-of-crashed-owner
   rule: A slow mirror is retired only after its owner has acknowledged the verdict
-  test: TestSlowMirrorIsPromotedIfOwnerCrashesBeforeVerdict
+  test: TestDelayedMirrorIsPromotedIfOwnerCrashesBeforeVerdict
   edits:
     - file: internal/coordinator/mirror_replacement.go
       old: "return n != nil && n.status.GetRevision() >= revision"

@@ -28,3 +28,21 @@ func TestSlowMirrorIsPromotedIfOwnerCrashesBeforeVerdict(t *testing.T) {
 		}
 	}
 }
+
+// No node could replace this mirror, so its verdict would retire it in one step.
+func TestDelayedMirrorIsPromotedIfOwnerCrashesBeforeVerdict(t *testing.T) {
+	t.Parallel()
+	for killDelay := 3 * time.Second; killDelay < 5*time.Second; killDelay += 600 * time.Millisecond {
+		t.Run(fmt.Sprint("kill after ", killDelay), func(t *testing.T) {
+			runScenario(t, 2, 10*time.Second, func(c *scenario) {
+				c.preemptionPercent = 0
+				mirror := c.waitUntilMirrorComplete()
+				c.measureCommits(5 * time.Second)
+				slowFaults[health.NetworkSlow](c, mirror)
+				c.measureCommits(killDelay)
+				c.stopNode(c.owner)
+				c.requireWritableOn(mirror, maxHungDiskTime)
+			})
+		})
+	}
+}
