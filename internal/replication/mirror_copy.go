@@ -10,8 +10,9 @@ import (
 )
 
 // A mirror's full copy is an ordinary replica in its store, which takes its records from the tail.
-// While the store is slow, the tail keeps them. If memory is short too, the largest tail drops its
-// confirmed ones: its copy then keeps its prefix, later begins a new range, and backfills the hole.
+// While the store is busy, the tail keeps them (mirror_pace.go). If memory is short nevertheless,
+// the largest tail drops its confirmed ones: its copy then keeps its prefix, later begins a new range,
+// and backfills the hole.
 //
 // A crash keeps a prefix of the store's mutations. So a horizon or a closed hole is never durable
 // without the records that justify it, provided that those were appended first.
@@ -40,6 +41,8 @@ type mirrorState struct {
 	// waiting are the groups whose tail may have records for the store.
 	waiting                     fairqueue.Queue[*group]
 	isAwaitingSpace, isTimerSet bool
+	// turnCount counts their consecutive turns in the spaceQueue.
+	turnCount uint64
 
 	// active are the mirrors that get a tick.
 	active []*group
@@ -180,10 +183,7 @@ func (e *Engine) storeMirrorRecords() {
 			continue
 		}
 		if s.isAwaitingSpace = !e.takeSpace(dataBytes); s.isAwaitingSpace {
-			e.waitForSpace(func() {
-				s.isAwaitingSpace = false
-				e.storeMirrorRecords()
-			})
+			e.waitForMirrorTurn()
 			return
 		}
 		turn.ChargeCost(int64(dataBytes + entryOverheadBytes))

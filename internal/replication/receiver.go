@@ -17,6 +17,8 @@ type receiver struct {
 	// held are the batches that wait for the store or the commit. The sender's window bounds them.
 	held          queue[*Message]
 	lastBatchTime time.Duration
+	// lastApplyTime is when a batch last left held, or arrived in the empty queue.
+	lastApplyTime time.Duration
 	// appliedBytes is the sent_bytes of the last applied batch.
 	appliedBytes uint64
 	// The arrival of the last applied batch, and of the last one that reply describes.
@@ -69,6 +71,7 @@ func (r *receiver) receiveBatch(message *Message) {
 	message.arrivalTime = r.lastBatchTime
 	r.held.pushBack(message)
 	if r.held.count == 1 {
+		r.lastApplyTime = r.lastBatchTime
 		r.applyHeldBatches()
 	}
 }
@@ -84,10 +87,15 @@ func (r *receiver) applyHeldBatches() {
 			e.waitForSpace(r.applyHeldBatches)
 			return
 		}
+		if !r.link.peer.isRemote() && r.mustHoldMirrorBatch() {
+			e.scheduler.PostAfter(mirrorHoldPollInterval, r.applyHeldBatches)
+			return
+		}
 		if r.startEffectLookup(*r.held.getItem(0)) {
 			return
 		}
 		message := r.held.popFront()
+		r.lastApplyTime = e.getTime()
 		logBatch := message.header.GetLogBatch()
 		for _, command := range logBatch.Commands {
 			r.applyCommand(command)

@@ -52,13 +52,15 @@ type sender struct {
 	isFetchingTail bool
 	// isWatchingSilence means that the timer of watchSilence is set.
 	isWatchingSilence bool
+	// lateMirrorEndTickCount ends hasLateMirror.
+	lateMirrorEndTickCount uint64
 	// lastStripeTime is when a stall last added a stripe to the session.
 	lastStripeTime time.Duration
 }
 
 func (s *sender) getPath() flow.Path {
 	p := s.peer
-	return flow.Path{RoundTrip: p.route.GetRoundTrip(), IsLocal: !p.isRemote(), IsShared: p.engine.isShared()}
+	return flow.Path{RoundTrip: p.route.GetRoundTrip(), IsLocal: !p.isRemote(), IsShared: p.engine.isShared() && !s.hasLateMirror()}
 }
 
 func (s *sender) isResponsive(now time.Duration) bool {

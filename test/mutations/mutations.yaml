@@ -3199,6 +3199,20 @@
     - file: internal/coordinator/stopping.go
       old: "g.isBusy || c.hasStalledMirror(g.record, now)"
       new: "g.isBusy"
+- name: writers-overtake-mirror
+  rule: Replies follow the rate of a mirror that is far behind
+  test: TestWritersFollowAMirrorThatOtherRegionsOvertake
+  edits:
+    - file: internal/replication/mirror_pace.go
+      old: "return lag >= maxMirrorLag || lag > 0"
+      new: "return false"
+- name: mirror-takes-more-than-it-stores
+  rule: A mirror whose store is busy holds back its batches
+  test: TestWritersFollowAMirrorWhoseStoreIsBusy
+  edits:
+    - file: internal/replication/mirror_pace.go
+      old: "return isStoreWorking &&"
+      new: "return false && isStoreWorking &&"
 - name: region-ignores-returning-standby
   rule: A region stays resyncing while it may get a standby's role back
   test: TestRegionWaitsForStandbyThatGetsItsRoleBack

@@ -32,6 +32,10 @@ type networkState struct {
 	assignmentTime time.Duration
 	// wanBytesPerSecond, unless it is 0, is the rate between regions. Unlike a slow link it is no fault, so the loss window applies.
 	wanBytesPerSecond int
+	// localBytesPerSecond, unless it is 0, is the rate of localSender within its region.
+	localBytesPerSecond int
+	localSender         host
+	localIdleTime       time.Duration
 	// relayBytesPerSecond, unless it is 0, is the rate from west to north: a scenario's witness to its standby.
 	relayBytesPerSecond int
 	// slowHost, unless it is nil, receives from other regions at slowBytesPerSecond, on a link of its own.
@@ -86,6 +90,8 @@ func (s *simulation) getTransferTime(request *wire.NodeRequest) time.Duration {
 func (s *simulation) reserveBandwidth(from, to host, byteCount int) time.Duration {
 	rate, idleTime := time.Duration(fastBytesPerSecond), &s.network.idleTimes[from.region][to.region]
 	switch {
+	case from.region == to.region && s.network.localBytesPerSecond != 0 && from == s.network.localSender:
+		rate, idleTime = time.Duration(s.network.localBytesPerSecond), &s.network.localIdleTime
 	case s.network.slowCounts[from.region][to.region] > 0:
 		rate = slowBytesPerSecond
 	case from.region == to.region:
