@@ -12,7 +12,8 @@ import (
 // journal/recovery-under-overload.md has the measurements.
 
 const (
-	// Once a mirror lacks a write that was answered lateMirrorLag ago, its session gets a larger window for lateMirrorTickCount.
+	// Once a write that was answered lateMirrorLag ago is still unsent, the mirror's session
+	// gets a larger window for lateMirrorTickCount.
 	lateMirrorLag       = 100 * time.Millisecond
 	lateMirrorTickCount = 10
 	// From maxMirrorLag on, the group's replies follow the rate of its mirror.
@@ -26,14 +27,14 @@ const (
 	maxMirrorTurnCount = 8
 )
 
-// getMirrorLag returns the age of the oldest answered write that the mirror lacks. It returns 0 if
-// the mirror has sequence, keeps no copy or cannot follow.
+// getMirrorLag returns the age of the oldest answered write that waits for the mirror's window, so a delay
+// alone slows no light writer. It returns 0 if sequence is sent, or the mirror keeps no copy or cannot follow.
 func (o *owner) getMirrorLag(sequence store.Sequence, now time.Duration) time.Duration {
 	s := o.mirror
-	if !s.keepsFullCopy() || sequence <= s.end || o.isMirrorLeaving || !s.isFlowing() || !s.isResponsive(now) || s.isSlow() {
+	if s == nil || sequence <= s.position || !s.keepsFullCopy() || o.isMirrorLeaving || !s.isFlowing() || !s.isResponsive(now) || s.isSlow() {
 		return 0
 	}
-	return o.getAgeAfter(s.end, now)
+	return o.getAgeAfter(s.position, now)
 }
 
 // takeMirrorBytes reports whether sequence may be acknowledged without leaving the mirror's copy behind.

@@ -98,7 +98,7 @@ func (o *owner) getLogStage() string {
 		return stageMirror
 	case o.lastThrottleTime < entry.times.durableTime:
 		return stageEventLoop // Nothing has refused its acknowledgement.
-	case isConfirmed && o.engine.isMirrorLagExcessive(o.getMirrorLag(sequence, o.engine.getTime())):
+	case isConfirmed && o.engine.isMirrorLagExcessive(o.getMirrorLag(sequence, o.engine.lastTickTime)):
 		return stageMirror
 	case isConfirmed:
 		return stageStandbyPace
