@@ -60,7 +60,7 @@ type sender struct {
 
 func (s *sender) getPath() flow.Path {
 	p := s.peer
-	return flow.Path{RoundTrip: p.route.GetRoundTrip(), IsLocal: !p.isRemote(), IsShared: p.engine.isShared() && !s.hasLateMirror()}
+	return flow.Path{RoundTrip: p.route.GetRoundTrip(), IsLocal: !p.isRemote(), IsShared: p.engine.isShared(), HasLateMirror: s.hasLateMirror()}
 }
 
 func (s *sender) isResponsive(now time.Duration) bool {

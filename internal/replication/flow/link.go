@@ -53,6 +53,8 @@ type Path struct {
 	IsLocal bool
 	// IsShared means that the bytes in flight may delay the writes of another group.
 	IsShared bool
+	// HasLateMirror means that other regions overtake a local link, so its window must not limit its rate.
+	HasLateMirror bool
 }
 
 type batch struct {
@@ -111,6 +113,9 @@ func (l *Link) GetSilence(now time.Duration) time.Duration {
 
 // GetWindowBytes returns the limit of the bytes in flight.
 func (l *Link) GetWindowBytes(path Path) uint64 {
+	if path.IsLocal && path.HasLateMirror {
+		return minLocalWindowBytes + uint64(l.bytesPerSecond*max(2*path.RoundTrip, localWindowTime).Seconds())
+	}
 	if path.IsLocal && path.IsShared {
 		return minSharedWindowBytes + uint64(l.bytesPerSecond*2*path.RoundTrip.Seconds())
 	}
