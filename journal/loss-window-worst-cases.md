@@ -93,9 +93,7 @@ On a local cluster at 80 ms, `volume switchover` returned after 1.4 to 1.8 s, ag
 Neither is charged to `guaranteed_bandwidth`, and neither broke the window in the simulation. A full burst at the guarantee needs 2.5 s. It took at most 3.0 s beside a relay that could fill the link, which gives way as a backfill does, and 2.6 s beside learners.
 The tests are `TestLossWindowHoldsAtTheGuaranteeBesideARelay` and `...BesideLearners`.
 
-## What remains
-Reading the design showed five further gaps. All were reproduced, and [four are fixed](bugs/gaps-in-a-crashed-owners-tail.md).
+## Later gaps
+Reading the design showed five further gaps, of which [four](bugs/gaps-in-a-crashed-owners-tail.md) had small fixes. The fifth was the [discarded log of incomplete batches](bugs/crash-discards-incomplete-batches.md).
 
-The fifth is a [known issue](../docs/known-issues.md#lost-data). A crash discards the bytes that have arrived of incomplete batches, and of those behind them. The sums above allow 0.1 s for that, but stripes that share a slow link can complete no batch for 2 s. In the simulation, a write of 1.2 MiB at 0.5 MB/s then took 5.1 to 5.4 s. After a fall to 1/16, the worst moment for the crash gave 4.1 to 5.3 s.
-
-No fix was built. The owner cannot reorder what its kernel already has. The follower would have to keep the incomplete messages of a closed session, and fetch only the byte ranges between them. With equal shares the stripes hold parts of chunks, which may be compressed, so keeping whole messages would gain little. Halving both budgets would also close the gap, but even 230 ms throttles up to 9.5% of the light writes.
+The sweep above had every standby in one region, and always a mirror. Without those two assumptions it showed [five more causes](bugs/restart-without-a-mirrors-report.md).

@@ -123,6 +123,7 @@ type Engine struct {
 	batch batch
 	// interruptedRecords are parts of records from log sessions that have ended, oldest first.
 	interruptedRecords []interruptedRecord
+	knownBlocks        knownBlocks
 
 	admission        admissionState
 	spaceQueue       spaceQueue
@@ -263,6 +264,7 @@ func (e *Engine) runTick() {
 	e.lastTickTime = now
 	e.tickCount++
 	e.dropExpiredRecords(now)
+	e.expireKnownBlocks(now)
 	e.updateSpaceState()
 	e.repeatUnregisteredOffers()
 	if e.IsReady() {

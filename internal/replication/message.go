@@ -41,6 +41,8 @@ type Session interface {
 	HasReceivedWithin(interval time.Duration) bool
 	// GetPartialBytes returns what has arrived of the messages that are not yet delivered.
 	GetPartialBytes() int
+	// ListUndeliveredPages returns the blocks that have arrived of those messages, also after the session's close.
+	ListUndeliveredPages() [][]byte
 	// GetQueuedBytes returns the size of the messages that are not yet completely sent.
 	GetQueuedBytes() int
 	Close()
@@ -129,11 +131,18 @@ func DecodeMessage(buffer *pool.Buffer) (*Message, error) {
 	if message.header, err = message.decoder.DecodeMessage(data[messagePrefixBytes:headerEnd]); err != nil {
 		return nil, fmt.Errorf("decode peer message: %w", err)
 	}
-	payload := payloadReader(message.payload)
-	if err := errors.Join(message.decodeFragments(&payload), message.decodeVersions(&payload)); err != nil {
+	if message.header.GetSourceReply().GetOmittedBlocks() != nil {
+		return message, nil // restoreOmittedBlocks decodes the payload.
+	}
+	if err := message.decodePayload(); err != nil {
 		return nil, fmt.Errorf("decode peer message: %w", err)
 	}
 	return message, nil
+}
+
+func (m *Message) decodePayload() error {
+	payload := payloadReader(m.payload)
+	return errors.Join(m.decodeFragments(&payload), m.decodeVersions(&payload))
 }
 
 // payloadReader is the part of a payload that no item has taken yet.

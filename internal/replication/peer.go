@@ -26,6 +26,9 @@ type peer struct {
 
 	// Until keepSessionsDeadline, the lease session and the log session stay open without a stream.
 	keepSessionsDeadline time.Duration
+	// closedLogSession is the last one that the peer had opened, for a while after logCloseTime (known_blocks.go).
+	closedLogSession Session
+	logCloseTime     time.Duration
 	// unregisteredReadTime is when the peer has last read a tail from this node before its registration.
 	unregisteredReadTime time.Duration
 
@@ -56,6 +59,7 @@ type link struct {
 	acceptTime  time.Duration
 	isClosed    bool
 	receiver    *receiver
+	blocks      linkBlocks
 	// isSourceUnregistered marks both ends of a bulk session that an unregistered node has accepted.
 	isSourceUnregistered bool
 	// isForkRequestPending limits a lease session to one such request, so that they never delay a grant for long.
@@ -191,6 +195,7 @@ func (e *Engine) closeLink(l *link) {
 		p.accepted[l.lane] = nil
 		if l.receiver != nil {
 			l.receiver.dropLargeRecords()
+			p.closedLogSession, p.logCloseTime = l.session, e.getTime()
 		}
 	}
 }
@@ -251,6 +256,11 @@ func (e *Engine) HandleMessage(session Session, message *Message) {
 	case *wire.PeerMessage_SourceRequest:
 		e.serveSource(l, kind.SourceRequest)
 	case *wire.PeerMessage_SourceReply:
+		if err := e.knownBlocks.restoreOmittedBlocks(message); err != nil {
+			e.logger.Warn("a peer's reply omits blocks that this node lacks", "peer", p.name, "error", err)
+			e.closeLink(l) // The next session starts without digests.
+			break
+		}
 		p.source.ApplyReply(e.getTime(), decodeSourceReply(message))
 		return // Versions have no reference to the buffer, so it is never recycled.
 	case *wire.PeerMessage_Offer:

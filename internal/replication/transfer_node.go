@@ -66,7 +66,11 @@ func (p transferPeer) CloseSession()    { p.engine.closeLink(p.sourceLink) }
 
 func (p transferPeer) SendRequest(request *wire.SourceRequest) {
 	message := &wire.PeerMessage{Kind: &wire.PeerMessage_SourceRequest{SourceRequest: request}}
-	p.getSourceLink().sendMessage(message, nil)
+	l := p.getSourceLink()
+	if request.AcceptsNextEpoch {
+		p.engine.attachKnownBlocks(l, request)
+	}
+	l.sendMessage(message, nil)
 }
 
 func (p transferPeer) GetPartialBytes() int {
@@ -102,6 +106,7 @@ func (p *peer) getSourceLink() *link {
 
 // serveSource answers a peer's read from a replica.
 func (e *Engine) serveSource(l *link, request *wire.SourceRequest) {
+	l.blocks.addReaderDigests(request.KnownBlockDigests, e.getTime())
 	e.scheduler.SpawnTask(func(task *eventloop.Task) {
 		var result *transfer.Result
 		if l.isSourceUnregistered {
@@ -120,6 +125,9 @@ func (e *Engine) serveSource(l *link, request *wire.SourceRequest) {
 				Sequence: uint64(version.Sequence), Checksums: version.Checksums,
 			})
 			records.appendPayload(version.Data, nil)
+		}
+		if request.AcceptsOmittedBlocks && l.blocks.readerDigests != nil {
+			records.payload = l.blocks.omitKnownBlocks(result.SourceReply, records.payload)
 		}
 		reply := &wire.PeerMessage_SourceReply{SourceReply: result.SourceReply}
 		l.sendMessage(&wire.PeerMessage{Kind: reply}, records.payload)

@@ -29,6 +29,7 @@ type incomingMessage struct {
 	buffer              *pool.Buffer
 	remainingChunkCount int
 	reservedChunks      [maxChunkCount / 64]uint64 // A bit set.
+	completeChunks      [maxChunkCount / 64]uint64
 	// savedBytes is what compression removed from the chunks that have arrived.
 	savedBytes int
 }
@@ -53,6 +54,9 @@ type receiver struct {
 	isClosed          bool
 	// partialBytes is what has arrived of messages, after decompression.
 	partialBytes int
+	// Between regions, readers and closedMessages serve ListUndeliveredPages.
+	readers        []*stripeReader
+	closedMessages map[uint64]*incomingMessage
 }
 
 func (r *receiver) initializeReceiver(parameters hello) {
@@ -64,6 +68,9 @@ func (r *receiver) initializeReceiver(parameters hello) {
 func (r *receiver) closeReceiver() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.parameters.isCrossRegion {
+		r.closedMessages = r.messages
+	}
 	r.isClosed, r.messages = true, nil
 	r.progress.Broadcast()
 }
@@ -112,11 +119,12 @@ func (r *receiver) reserveChunk(header chunkHeader, wholeMessage *pool.Buffer, s
 }
 
 // completeChunk delivers every message that is complete and next, unless another stripe is doing so.
-func (r *receiver) completeChunk(message *incomingMessage, chunkBytes, savedBytes int) error {
+func (r *receiver) completeChunk(message *incomingMessage, chunkIndex, chunkBytes, savedBytes int) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.partialBytes += chunkBytes
 	message.remainingChunkCount--
+	message.completeChunks[chunkIndex/64] |= 1 << (chunkIndex % 64)
 	message.savedBytes += savedBytes
 	return r.deliverMessages()
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/socketio"
@@ -21,6 +22,8 @@ type stripeReader struct {
 	// can stall inside a chunk, and between regions another stripe then carries a copy.
 	isBuffered bool
 
+	// mutex is held while the reader runs, and guards the fields below.
+	mutex sync.Mutex
 	// decodeNext is called once the input has filled missing.
 	missing    []byte
 	decodeNext func(*stripeReader) error
@@ -32,6 +35,8 @@ type stripeReader struct {
 	// wholeMessage replaces payload for a buffered chunk that is all of its message, which saves the copy.
 	wholeMessage *pool.Buffer
 	message      *incomingMessage
+	// target is the whole buffer of a buffered chunk that is still arriving, or nil.
+	target []byte
 }
 
 // readChunks reads one stripe until an error, and passes each valid header to observeHeader.
@@ -45,10 +50,17 @@ func (r *receiver) readChunks(stripe io.Reader, handler *socketio.Handler, obser
 		observeHeader: observeHeader, isBuffered: r.parameters.isCrossRegion,
 	}
 	s.expectBytes(s.encodedHeader[:], (*stripeReader).startChunk)
+	if s.isBuffered {
+		r.mutex.Lock()
+		r.readers = append(r.readers, s)
+		r.mutex.Unlock()
+	}
 	return handler.RunSteps(s.readAvailable)
 }
 
 func (s *stripeReader) readAvailable() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for {
 		byteCount, err := io.ReadFull(s.input, s.missing)
 		s.missing = s.missing[byteCount:]
@@ -81,11 +93,13 @@ func (s *stripeReader) startChunk() (err error) {
 		s.payload = slices.Grow(s.payload[:0], s.header.payloadBytes)[:s.header.payloadBytes]
 		target = s.payload
 	}
+	s.target = target
 	s.expectBytes(target, (*stripeReader).reserveChunk)
 	return nil
 }
 
 func (s *stripeReader) reserveChunk() error {
+	s.target = nil
 	err := s.storeChunk(false)
 	if errors.Is(err, errReorderLimit) {
 		return socketio.BlockingWork(func() error { return s.storeChunk(true) })
@@ -125,5 +139,5 @@ func (s *stripeReader) finishChunk() error {
 	s.message = nil
 	s.expectBytes(s.encodedHeader[:], (*stripeReader).startChunk)
 	start, end := s.header.getRange(s.receiver.parameters.getChunkBytes())
-	return s.receiver.completeChunk(message, end-start, max(end-start-s.header.payloadBytes, 0))
+	return s.receiver.completeChunk(message, s.header.chunkIndex, end-start, max(end-start-s.header.payloadBytes, 0))
 }

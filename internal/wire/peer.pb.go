@@ -1994,8 +1994,12 @@ type SourceRequest struct {
 	ChunkIndex *uint32 `protobuf:"varint,370,opt,name=chunk_index,json=chunkIndex,proto3,oneof" json:"chunk_index,omitempty"`
 	// A replica of the epoch after `epoch` serves the records too, as far as it has inherited them.
 	AcceptsNextEpoch bool `protobuf:"varint,480,opt,name=accepts_next_epoch,json=acceptsNextEpoch,proto3" json:"accepts_next_epoch,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The SHA-256 digests of further blocks that the reader has, concatenated. An earlier release ignores them.
+	KnownBlockDigests []byte `protobuf:"bytes,640,opt,name=known_block_digests,json=knownBlockDigests,proto3" json:"known_block_digests,omitempty"`
+	// The reply may omit the blocks that this session's requests have named.
+	AcceptsOmittedBlocks bool `protobuf:"varint,641,opt,name=accepts_omitted_blocks,json=acceptsOmittedBlocks,proto3" json:"accepts_omitted_blocks,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SourceRequest) Reset() {
@@ -2147,6 +2151,84 @@ func (x *SourceRequest) GetAcceptsNextEpoch() bool {
 	return false
 }
 
+func (x *SourceRequest) GetKnownBlockDigests() []byte {
+	if x != nil {
+		return x.KnownBlockDigests
+	}
+	return nil
+}
+
+func (x *SourceRequest) GetAcceptsOmittedBlocks() bool {
+	if x != nil {
+		return x.AcceptsOmittedBlocks
+	}
+	return false
+}
+
+// The blocks that a reply's payload lacks.
+type OmittedBlocks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ascending indexes in the whole payload.
+	Indexes []uint32 `protobuf:"varint,1,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	// Their SHA-256 digests, concatenated.
+	Digests []byte `protobuf:"bytes,2,opt,name=digests,proto3" json:"digests,omitempty"`
+	// The whole payload is SourceReply.record_piece.
+	IsRecordPiece bool `protobuf:"varint,3,opt,name=is_record_piece,json=isRecordPiece,proto3" json:"is_record_piece,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OmittedBlocks) Reset() {
+	*x = OmittedBlocks{}
+	mi := &file_peer_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OmittedBlocks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OmittedBlocks) ProtoMessage() {}
+
+func (x *OmittedBlocks) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OmittedBlocks.ProtoReflect.Descriptor instead.
+func (*OmittedBlocks) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *OmittedBlocks) GetIndexes() []uint32 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+func (x *OmittedBlocks) GetDigests() []byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *OmittedBlocks) GetIsRecordPiece() bool {
+	if x != nil {
+		return x.IsRecordPiece
+	}
+	return false
+}
+
 type BlockVersion struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	VolumeId   uint32                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
@@ -2161,7 +2243,7 @@ type BlockVersion struct {
 
 func (x *BlockVersion) Reset() {
 	*x = BlockVersion{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2255,7 @@ func (x *BlockVersion) String() string {
 func (*BlockVersion) ProtoMessage() {}
 
 func (x *BlockVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2268,7 @@ func (x *BlockVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockVersion.ProtoReflect.Descriptor instead.
 func (*BlockVersion) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BlockVersion) GetVolumeId() uint32 {
@@ -2236,7 +2318,7 @@ type WitnessBackfill struct {
 
 func (x *WitnessBackfill) Reset() {
 	*x = WitnessBackfill{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2248,7 +2330,7 @@ func (x *WitnessBackfill) String() string {
 func (*WitnessBackfill) ProtoMessage() {}
 
 func (x *WitnessBackfill) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2261,7 +2343,7 @@ func (x *WitnessBackfill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessBackfill.ProtoReflect.Descriptor instead.
 func (*WitnessBackfill) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WitnessBackfill) GetStart() uint64 {
@@ -2292,7 +2374,7 @@ type VersionExtent struct {
 
 func (x *VersionExtent) Reset() {
 	*x = VersionExtent{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2386,7 @@ func (x *VersionExtent) String() string {
 func (*VersionExtent) ProtoMessage() {}
 
 func (x *VersionExtent) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2399,7 @@ func (x *VersionExtent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionExtent.ProtoReflect.Descriptor instead.
 func (*VersionExtent) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *VersionExtent) GetVolume() uint32 {
@@ -2386,14 +2468,15 @@ type SourceReply struct {
 	// For a scan or records: the version of the source's record, or its copied_record_version if that is higher.
 	RecordVersion uint64 `protobuf:"varint,400,opt,name=record_version,json=recordVersion,proto3" json:"record_version,omitempty"`
 	// For a scan: the end of the source's range that has `through`, after the read. 0 in an earlier release.
-	RangeEnd      uint64 `protobuf:"varint,640,opt,name=range_end,json=rangeEnd,proto3" json:"range_end,omitempty"`
+	RangeEnd      uint64         `protobuf:"varint,640,opt,name=range_end,json=rangeEnd,proto3" json:"range_end,omitempty"`
+	OmittedBlocks *OmittedBlocks `protobuf:"bytes,641,opt,name=omitted_blocks,json=omittedBlocks,proto3" json:"omitted_blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SourceReply) Reset() {
 	*x = SourceReply{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2405,7 +2488,7 @@ func (x *SourceReply) String() string {
 func (*SourceReply) ProtoMessage() {}
 
 func (x *SourceReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2418,7 +2501,7 @@ func (x *SourceReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceReply.ProtoReflect.Descriptor instead.
 func (*SourceReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SourceReply) GetRequestNumber() uint64 {
@@ -2561,6 +2644,13 @@ func (x *SourceReply) GetRangeEnd() uint64 {
 	return 0
 }
 
+func (x *SourceReply) GetOmittedBlocks() *OmittedBlocks {
+	if x != nil {
+		return x.OmittedBlocks
+	}
+	return nil
+}
+
 // A standby's answer to an offer.
 type RelayReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2573,7 +2663,7 @@ type RelayReport struct {
 
 func (x *RelayReport) Reset() {
 	*x = RelayReport{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2675,7 @@ func (x *RelayReport) String() string {
 func (*RelayReport) ProtoMessage() {}
 
 func (x *RelayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2688,7 @@ func (x *RelayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReport.ProtoReflect.Descriptor instead.
 func (*RelayReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RelayReport) GetGroups() []*RelayProgress {
@@ -2636,7 +2726,7 @@ type RelayProgress struct {
 
 func (x *RelayProgress) Reset() {
 	*x = RelayProgress{}
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2738,7 @@ func (x *RelayProgress) String() string {
 func (*RelayProgress) ProtoMessage() {}
 
 func (x *RelayProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2751,7 @@ func (x *RelayProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayProgress.ProtoReflect.Descriptor instead.
 func (*RelayProgress) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{25}
+	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RelayProgress) GetGroupId() uint64 {
@@ -2728,7 +2818,7 @@ type RelayStatus struct {
 
 func (x *RelayStatus) Reset() {
 	*x = RelayStatus{}
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2830,7 @@ func (x *RelayStatus) String() string {
 func (*RelayStatus) ProtoMessage() {}
 
 func (x *RelayStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2843,7 @@ func (x *RelayStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayStatus.ProtoReflect.Descriptor instead.
 func (*RelayStatus) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{26}
+	return file_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RelayStatus) GetGroups() []*RelayedGroup {
@@ -2800,7 +2890,7 @@ type RelayedGroup struct {
 
 func (x *RelayedGroup) Reset() {
 	*x = RelayedGroup{}
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2812,7 +2902,7 @@ func (x *RelayedGroup) String() string {
 func (*RelayedGroup) ProtoMessage() {}
 
 func (x *RelayedGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2825,7 +2915,7 @@ func (x *RelayedGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedGroup.ProtoReflect.Descriptor instead.
 func (*RelayedGroup) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{27}
+	return file_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RelayedGroup) GetGroupId() uint64 {
@@ -2881,7 +2971,7 @@ type FinalReplyMark struct {
 
 func (x *FinalReplyMark) Reset() {
 	*x = FinalReplyMark{}
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2893,7 +2983,7 @@ func (x *FinalReplyMark) String() string {
 func (*FinalReplyMark) ProtoMessage() {}
 
 func (x *FinalReplyMark) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2906,7 +2996,7 @@ func (x *FinalReplyMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalReplyMark.ProtoReflect.Descriptor instead.
 func (*FinalReplyMark) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{28}
+	return file_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FinalReplyMark) GetGroupId() uint64 {
@@ -3092,7 +3182,7 @@ const file_peer_proto_rawDesc = "" +
 	"\rheld_prefixes\x18\xaa\x01 \x03(\v2\x1b.epochvol.wire.RecordPrefixR\fheldPrefixes\x122\n" +
 	"\x05space\x18\x03 \x01(\v2\x1c.epochvol.wire.FollowerSpaceR\x05space\x12)\n" +
 	"\x10hold_nanoseconds\x18\x06 \x01(\x03R\x0fholdNanoseconds\x12)\n" +
-	"\x10is_fetching_tail\x18\xe0\x03 \x01(\bR\x0eisFetchingTail\"\xa0\x05\n" +
+	"\x10is_fetching_tail\x18\xe0\x03 \x01(\bR\x0eisFetchingTail\"\x88\x06\n" +
 	"\rSourceRequest\x12%\n" +
 	"\x0erequest_number\x18\x01 \x01(\x04R\rrequestNumber\x12<\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1e.epochvol.wire.SourceOperationR\toperation\x12\x19\n" +
@@ -3114,9 +3204,15 @@ const file_peer_proto_rawDesc = "" +
 	"\rlists_extents\x18\x8e\x02 \x01(\bR\flistsExtents\x12%\n" +
 	"\vchunk_index\x18\xf2\x02 \x01(\rH\x01R\n" +
 	"chunkIndex\x88\x01\x01\x12-\n" +
-	"\x12accepts_next_epoch\x18\xe0\x03 \x01(\bR\x10acceptsNextEpochB\x10\n" +
+	"\x12accepts_next_epoch\x18\xe0\x03 \x01(\bR\x10acceptsNextEpoch\x12/\n" +
+	"\x13known_block_digests\x18\x80\x05 \x01(\fR\x11knownBlockDigests\x125\n" +
+	"\x16accepts_omitted_blocks\x18\x81\x05 \x01(\bR\x14acceptsOmittedBlocksB\x10\n" +
 	"\x0e_record_offsetB\x0e\n" +
-	"\f_chunk_indexJ\x04\b\x0e\x10\x0f\"\x9c\x01\n" +
+	"\f_chunk_indexJ\x04\b\x0e\x10\x0f\"k\n" +
+	"\rOmittedBlocks\x12\x18\n" +
+	"\aindexes\x18\x01 \x03(\rR\aindexes\x12\x18\n" +
+	"\adigests\x18\x02 \x01(\fR\adigests\x12&\n" +
+	"\x0fis_record_piece\x18\x03 \x01(\bR\risRecordPiece\"\x9c\x01\n" +
 	"\fBlockVersion\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\x04R\x05block\x12\x1f\n" +
@@ -3134,7 +3230,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vblock_count\x18\x03 \x01(\x04R\n" +
 	"blockCount\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x19\n" +
-	"\bhas_data\x18\x05 \x01(\bR\ahasData\"\xa3\x06\n" +
+	"\bhas_data\x18\x05 \x01(\bR\ahasData\"\xe9\x06\n" +
 	"\vSourceReply\x12%\n" +
 	"\x0erequest_number\x18\x01 \x01(\x04R\rrequestNumber\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x127\n" +
@@ -3160,7 +3256,8 @@ const file_peer_proto_rawDesc = "" +
 	"\vchunk_start\x18\xf2\x02 \x01(\v2\x19.epochvol.wire.ScanCursorR\n" +
 	"chunkStart\x12&\n" +
 	"\x0erecord_version\x18\x90\x03 \x01(\x04R\rrecordVersion\x12\x1c\n" +
-	"\trange_end\x18\x80\x05 \x01(\x04R\brangeEndJ\x04\b\x0f\x10\x10\"m\n" +
+	"\trange_end\x18\x80\x05 \x01(\x04R\brangeEnd\x12D\n" +
+	"\x0eomitted_blocks\x18\x81\x05 \x01(\v2\x1c.epochvol.wire.OmittedBlocksR\romittedBlocksJ\x04\b\x0f\x10\x10\"m\n" +
 	"\vRelayReport\x124\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1c.epochvol.wire.RelayProgressR\x06groups\x12(\n" +
 	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\x81\x02\n" +
@@ -3212,7 +3309,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_peer_proto_goTypes = []any{
 	(SourceOperation)(0),      // 0: epochvol.wire.SourceOperation
 	(*PeerMessage)(nil),       // 1: epochvol.wire.PeerMessage
@@ -3235,22 +3332,23 @@ var file_peer_proto_goTypes = []any{
 	(*LogBatch)(nil),          // 18: epochvol.wire.LogBatch
 	(*LogReply)(nil),          // 19: epochvol.wire.LogReply
 	(*SourceRequest)(nil),     // 20: epochvol.wire.SourceRequest
-	(*BlockVersion)(nil),      // 21: epochvol.wire.BlockVersion
-	(*WitnessBackfill)(nil),   // 22: epochvol.wire.WitnessBackfill
-	(*VersionExtent)(nil),     // 23: epochvol.wire.VersionExtent
-	(*SourceReply)(nil),       // 24: epochvol.wire.SourceReply
-	(*RelayReport)(nil),       // 25: epochvol.wire.RelayReport
-	(*RelayProgress)(nil),     // 26: epochvol.wire.RelayProgress
-	(*RelayStatus)(nil),       // 27: epochvol.wire.RelayStatus
-	(*RelayedGroup)(nil),      // 28: epochvol.wire.RelayedGroup
-	(*FinalReplyMark)(nil),    // 29: epochvol.wire.FinalReplyMark
-	(*FetchRequest)(nil),      // 30: epochvol.wire.FetchRequest
-	(*ExportCatalog)(nil),     // 31: epochvol.wire.ExportCatalog
-	(*GroupRecord)(nil),       // 32: epochvol.wire.GroupRecord
-	(*BackfillProgress)(nil),  // 33: epochvol.wire.BackfillProgress
-	(*SnapshotPin)(nil),       // 34: epochvol.wire.SnapshotPin
-	(Protection)(0),           // 35: epochvol.wire.Protection
-	(*ReplyMark)(nil),         // 36: epochvol.wire.ReplyMark
+	(*OmittedBlocks)(nil),     // 21: epochvol.wire.OmittedBlocks
+	(*BlockVersion)(nil),      // 22: epochvol.wire.BlockVersion
+	(*WitnessBackfill)(nil),   // 23: epochvol.wire.WitnessBackfill
+	(*VersionExtent)(nil),     // 24: epochvol.wire.VersionExtent
+	(*SourceReply)(nil),       // 25: epochvol.wire.SourceReply
+	(*RelayReport)(nil),       // 26: epochvol.wire.RelayReport
+	(*RelayProgress)(nil),     // 27: epochvol.wire.RelayProgress
+	(*RelayStatus)(nil),       // 28: epochvol.wire.RelayStatus
+	(*RelayedGroup)(nil),      // 29: epochvol.wire.RelayedGroup
+	(*FinalReplyMark)(nil),    // 30: epochvol.wire.FinalReplyMark
+	(*FetchRequest)(nil),      // 31: epochvol.wire.FetchRequest
+	(*ExportCatalog)(nil),     // 32: epochvol.wire.ExportCatalog
+	(*GroupRecord)(nil),       // 33: epochvol.wire.GroupRecord
+	(*BackfillProgress)(nil),  // 34: epochvol.wire.BackfillProgress
+	(*SnapshotPin)(nil),       // 35: epochvol.wire.SnapshotPin
+	(Protection)(0),           // 36: epochvol.wire.Protection
+	(*ReplyMark)(nil),         // 37: epochvol.wire.ReplyMark
 }
 var file_peer_proto_depIdxs = []int32{
 	4,  // 0: epochvol.wire.PeerMessage.hello:type_name -> epochvol.wire.Hello
@@ -3259,48 +3357,49 @@ var file_peer_proto_depIdxs = []int32{
 	18, // 3: epochvol.wire.PeerMessage.log_batch:type_name -> epochvol.wire.LogBatch
 	19, // 4: epochvol.wire.PeerMessage.log_reply:type_name -> epochvol.wire.LogReply
 	20, // 5: epochvol.wire.PeerMessage.source_request:type_name -> epochvol.wire.SourceRequest
-	24, // 6: epochvol.wire.PeerMessage.source_reply:type_name -> epochvol.wire.SourceReply
-	30, // 7: epochvol.wire.PeerMessage.offer:type_name -> epochvol.wire.FetchRequest
+	25, // 6: epochvol.wire.PeerMessage.source_reply:type_name -> epochvol.wire.SourceReply
+	31, // 7: epochvol.wire.PeerMessage.offer:type_name -> epochvol.wire.FetchRequest
 	10, // 8: epochvol.wire.PeerMessage.fork_request:type_name -> epochvol.wire.ForkList
 	10, // 9: epochvol.wire.PeerMessage.fork_reply:type_name -> epochvol.wire.ForkList
-	25, // 10: epochvol.wire.PeerMessage.relay_report:type_name -> epochvol.wire.RelayReport
-	27, // 11: epochvol.wire.PeerMessage.relay_status:type_name -> epochvol.wire.RelayStatus
-	29, // 12: epochvol.wire.PeerMessage.final_reply_mark:type_name -> epochvol.wire.FinalReplyMark
+	26, // 10: epochvol.wire.PeerMessage.relay_report:type_name -> epochvol.wire.RelayReport
+	28, // 11: epochvol.wire.PeerMessage.relay_status:type_name -> epochvol.wire.RelayStatus
+	30, // 12: epochvol.wire.PeerMessage.final_reply_mark:type_name -> epochvol.wire.FinalReplyMark
 	2,  // 13: epochvol.wire.PeerMessage.tail_offer:type_name -> epochvol.wire.TailList
 	2,  // 14: epochvol.wire.PeerMessage.tail_reply:type_name -> epochvol.wire.TailList
 	2,  // 15: epochvol.wire.PeerMessage.held_replies:type_name -> epochvol.wire.TailList
 	3,  // 16: epochvol.wire.TailList.tails:type_name -> epochvol.wire.GroupTail
 	6,  // 17: epochvol.wire.LeaseRequest.confirmation_bound:type_name -> epochvol.wire.ConfirmationBound
-	31, // 18: epochvol.wire.GroupSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	32, // 18: epochvol.wire.GroupSeal.catalog:type_name -> epochvol.wire.ExportCatalog
 	7,  // 19: epochvol.wire.LeaseGrant.seals:type_name -> epochvol.wire.GroupSeal
 	11, // 20: epochvol.wire.LeaseGrant.space:type_name -> epochvol.wire.FollowerSpace
 	9,  // 21: epochvol.wire.ForkList.forks:type_name -> epochvol.wire.GroupFork
 	12, // 22: epochvol.wire.FollowerSpace.growth_shares:type_name -> epochvol.wire.GrowthShare
-	32, // 23: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
+	33, // 23: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
 	13, // 24: epochvol.wire.StreamCommand.start:type_name -> epochvol.wire.StreamStart
-	32, // 25: epochvol.wire.StreamCommand.record:type_name -> epochvol.wire.GroupRecord
+	33, // 25: epochvol.wire.StreamCommand.record:type_name -> epochvol.wire.GroupRecord
 	17, // 26: epochvol.wire.StreamCommand.skipped_prefix:type_name -> epochvol.wire.RecordPrefix
-	22, // 27: epochvol.wire.StreamCommand.witness_backfill:type_name -> epochvol.wire.WitnessBackfill
+	23, // 27: epochvol.wire.StreamCommand.witness_backfill:type_name -> epochvol.wire.WitnessBackfill
 	15, // 28: epochvol.wire.StreamCommand.complete_copies:type_name -> epochvol.wire.CompleteCopies
 	14, // 29: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
-	33, // 30: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
+	34, // 30: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
 	17, // 31: epochvol.wire.LogReply.held_prefixes:type_name -> epochvol.wire.RecordPrefix
 	11, // 32: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
 	0,  // 33: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
-	21, // 34: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
+	22, // 34: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
 	18, // 35: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
-	34, // 36: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
-	35, // 37: epochvol.wire.SourceReply.protection:type_name -> epochvol.wire.Protection
-	23, // 38: epochvol.wire.SourceReply.extents:type_name -> epochvol.wire.VersionExtent
+	35, // 36: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
+	36, // 37: epochvol.wire.SourceReply.protection:type_name -> epochvol.wire.Protection
+	24, // 38: epochvol.wire.SourceReply.extents:type_name -> epochvol.wire.VersionExtent
 	16, // 39: epochvol.wire.SourceReply.chunk_start:type_name -> epochvol.wire.ScanCursor
-	26, // 40: epochvol.wire.RelayReport.groups:type_name -> epochvol.wire.RelayProgress
-	28, // 41: epochvol.wire.RelayStatus.groups:type_name -> epochvol.wire.RelayedGroup
-	36, // 42: epochvol.wire.FinalReplyMark.mark:type_name -> epochvol.wire.ReplyMark
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	21, // 40: epochvol.wire.SourceReply.omitted_blocks:type_name -> epochvol.wire.OmittedBlocks
+	27, // 41: epochvol.wire.RelayReport.groups:type_name -> epochvol.wire.RelayProgress
+	29, // 42: epochvol.wire.RelayStatus.groups:type_name -> epochvol.wire.RelayedGroup
+	37, // 43: epochvol.wire.FinalReplyMark.mark:type_name -> epochvol.wire.ReplyMark
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -3338,7 +3437,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5783,3 +5783,10 @@
     - file: internal/replication/transfer/fetch_versions.go
       old: " && !hasJoinedRanges(source, hole, result)"
       new: ""
+- name: tail-fetch-repeats-arrived-blocks
+  rule: The blocks of a crashed owner's incomplete batches do not cross the link again
+  test: TestLossWindowHoldsIfACrashDiscardsReorderedLog
+  edits:
+    - file: internal/replication/transfer_node.go
+      old: "if request.AcceptsNextEpoch {"
+      new: "if false {"

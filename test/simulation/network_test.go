@@ -123,6 +123,8 @@ type endpoint struct {
 	isDelivering bool
 	// lastReceiveTime is when this end has last received a message.
 	lastReceiveTime time.Duration
+	// undeliveredPages have arrived at this end in messages that it will never receive.
+	undeliveredPages [][]byte
 }
 
 type packet struct {
@@ -176,6 +178,8 @@ func (e *endpoint) isReordering() bool {
 // A simulated message leaves at once, and arrives whole.
 func (*endpoint) GetPartialBytes() int { return 0 }
 func (*endpoint) GetQueuedBytes() int  { return 0 }
+
+func (e *endpoint) ListUndeliveredPages() [][]byte { return e.undeliveredPages }
 
 func (e *endpoint) Close() {
 	if !e.instance.isDead {

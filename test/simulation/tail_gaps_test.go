@@ -1,14 +1,14 @@
 package simulation
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/replication"
+	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // requireLagWithinLossWindow also covers the writes that checkShipped exempts.
@@ -118,19 +118,53 @@ func TestLossWindowHoldsIfACrashDiscardsReorderedLog(t *testing.T) {
 		write := c.submitRequest(c.connection, nbd.Request{Command: nbd.CommandWrite, Length: 1224 << 10})
 		c.requireSuccess(c.awaitOperation(c.task, write))
 		c.task.SleepFor(2350 * time.Millisecond)
-		for _, e := range c.owner.instance.endpoints {
-			if e.isReordering() {
-				e.inFlight = nil
+		c.interruptReorderedLog("power loss")
+		c.requireLagWithinLossWindow(t, []*connection{c.connection})
+	})
+}
+
+// The stripes complete no batch from the fall of the bandwidth until the crash.
+func TestLossWindowHoldsIfACrashFollowsSecondsOfReorderedLog(t *testing.T) {
+	t.Parallel()
+	for _, loadName := range []string{"one volume", "four volumes on two links"} {
+		for _, name := range []string{"kill", "restart", "power loss"} {
+			t.Run(loadName+", "+name, func(t *testing.T) {
+				runScenario(t, 2, time.Minute, func(c *scenario) {
+					load := slowLinkLoads[loadName]
+					connections := load.prepareVolumes(c)
+					load.start(c, connections)
+					c.network.isLogReordered = true
+					c.scheduleEvent(2*time.Second, func() { c.interruptReorderedLog(name) })
+					c.requireLagWithinLossWindow(t, connections)
+				})
+			})
+		}
+	}
+}
+
+// interruptReorderedLog discards the messages that isLogReordered delays. What the link has carried of them
+// is the end of each session's bytes, except for one incomplete TLS record on each of four stripes.
+func (c *scenario) interruptReorderedLog(interruptionName string) {
+	const unreadableBytes = 4 * 16 << 10
+	for _, e := range c.owner.instance.endpoints {
+		if !e.isReordering() {
+			continue
+		}
+		arrivedBytes := -unreadableBytes
+		for _, p := range e.inFlight {
+			if p.arrivalTime <= c.now {
+				arrivedBytes += len(p.data)
 			}
 		}
-		c.network.isLogReordered = false
-		ownerInterruptions["power loss"](c)
-		c.rescheduleQueuedPackets()
-		var err error
-		if worstLag := c.measureWorstLag([]*connection{c.connection}, 2*lossWindow); worstLag > lossWindow {
-			err = fmt.Errorf("worstLag=%s exceeds the loss window", worstLag)
+		for _, p := range slices.Backward(e.inFlight) {
+			for end := len(p.data); end >= store.BlockSizeBytes && arrivedBytes >= store.BlockSizeBytes; end -= store.BlockSizeBytes {
+				e.remote.undeliveredPages = append(e.remote.undeliveredPages, p.data[end-store.BlockSizeBytes:end])
+				arrivedBytes -= store.BlockSizeBytes
+			}
 		}
-		knownissue.ExpectFailure(t, "A write can exceed the loss window if its owner fails on a slow link", err, `worstLag=[56]\.`)
-		c.network.wanBytesPerSecond = 0
-	})
+		e.inFlight = nil
+	}
+	c.network.isLogReordered = false
+	ownerInterruptions[interruptionName](c)
+	c.rescheduleQueuedPackets()
 }
