@@ -11,6 +11,7 @@ Once the faults have stopped, each volume reaches the most copies and failure do
 | `TestEveryVolumeReachesItsCopiesAndFailureDomainsDuringAnOutage`, in the simulation | 24 combinations of local copies, remote copies, home and failed region. Each passes an outage, two reboots of a host, `rebuild_delay`, an owner's crash and the return. All 24 failed before |
 | `TestEveryVolumeReachesTheCopiesThatFit`, in the fleet model | Six mixes of settings at three fills, with 108 volumes. After each stage it searches every node for room for a missing copy, and requires that no record changes |
 | `second_copy_bandwidth_test.go` | Saturated links |
+| `TestOutageCycleAtTheDocumentedDiskSize`, on real processes | A rolling restart, an outage with restarts, the return and the failback |
 
 ## Design
 - The reconciler's target has every repair. Balancing only improves what is complete.

@@ -13,6 +13,8 @@
 
 A handover to the mirror would also have used the owner's room, but needs the copy that is missing.
 
+The cycle's test then passed 10 runs of 10, with up to three at once on four cores.
+
 **Cost.** A new copy is one point from its eviction instead of two. The moves copy data within the region.
 
 **Tests.** `TestOtherCopiesMoveToMakeRoomForAMirror`, `TestEvictedMirrorCopyReturnsOnceItFitsWithAMargin` and `TestOutageCycleAtTheDocumentedDiskSize`.
