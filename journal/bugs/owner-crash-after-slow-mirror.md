@@ -21,4 +21,6 @@ One fault would thus slow every commit of the region until its repair, to shorte
 
 **Cost.** The slow disk keeps receiving the writes of its mirrors' copies.
 
+The tester's script now times out while it waits for the retirement. When it waited for the verdict instead, the takeover took 4 s.
+
 **Tests.** `TestVolumeSurvivesOwnerCrashAfterSlowMirror` and `TestSlowFormerOwnerTakesOverAgain`. `TestVolumeSurvivesOwnerCrashAfterDelayedMirror` is expected to fail.
