@@ -57,6 +57,7 @@ func TestNewCopyEvictsOnlyFurtherCopies(t *testing.T) {
 	allocator.ReserveBytes(ClassRemoteCopy, 23)
 	expectBytes(t, "excessBytes before the copy", allocator.GetExcessBytes(usage.LiveBytes), 0)
 	expectBytes(t, "excessBytes after it", allocator.GetExcessBytes(usage.LiveBytes+23), 21)
+	expectBytes(t, "excessBytes without 3 transient bytes", allocator.GetExcessBytes(usage.LiveBytes+20), 18)
 	_, missingBytes := allocator.ReserveBytes(ClassRemoteCopy, 10)
 	expectBytes(t, "missingBytes", missingBytes, 8)
 }

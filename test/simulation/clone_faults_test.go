@@ -187,8 +187,11 @@ func TestSynchronousCloneOfAsynchronousSourceAwaitsNoCopy(t *testing.T) {
 }
 
 func TestClonesAreFilledAfterNodeFailureDuringTheirSpreading(t *testing.T) {
-	for _, role := range []string{"owner", "mirror", "standby"} {
-		t.Run(role, func(t *testing.T) {
+	for _, test := range []struct {
+		role       string
+		cloneCount int
+	}{{"owner", 6}, {"owner", 26}, {"mirror", 26}, {"standby", 26}} {
+		t.Run(fmt.Sprint(test.role, "/", test.cloneCount), func(t *testing.T) {
 			runScenario(t, 3, defaultRegionTimeout, func(c *scenario) {
 				c.backfillRate = 256 << 20
 				for _, n := range c.nodes {
@@ -196,13 +199,13 @@ func TestClonesAreFilledAfterNodeFailureDuringTheirSpreading(t *testing.T) {
 				}
 				c.task.SleepFor(c.timeouts.NodeTimeout + 10*time.Second) // A node receives moved roles only after node_timeout.
 				c.waitUntilRepaired()
-				c.startClone(c.newCloneRequest(strings.Split("abcdefghijklmnopqrstuvwxyz", "")...))
+				c.startClone(c.newCloneRequest(strings.Split("abcdefghijklmnopqrstuvwxyz", "")[:test.cloneCount]...))
 				c.requireSuccess(c.checkClonesEnded(c.groups[1:]...))
 				c.stopNode(map[string]*node{
 					"owner":   c.findNode(c.group.record.Owner.Node),
 					"mirror":  c.findFollower(wire.Role_ROLE_MIRROR),
 					"standby": c.findFollower(wire.Role_ROLE_STANDBY),
-				}[role])
+				}[test.role])
 				c.requireSuccess(c.pollCheck(time.Minute, c.checkBasesReleased))
 			})
 		})

@@ -39,7 +39,8 @@ func TestOutageFollowersReturnToSeparateFailureDomains(t *testing.T) {
 		c.setTwoFailureDomains()
 		c.failRegionAndSettle(west)
 		c.rebootWitnessDomain()
-		c.requireCopyPlacement(2, 1)
+		c.task.SleepFor(c.timeouts.NodeTimeout + 14*time.Second)
+		c.requireSuccess(c.checkCopyPlacement(2, 1))
 		for _, n := range c.listDomainNodes(c.standby) {
 			c.stopNode(n)
 		}

@@ -38,8 +38,9 @@ func (c *scenario) requireVictimRepaired() {
 
 func (c *scenario) requireCorruptBlockCount(expected uint64) {
 	response, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).ListVolumes, &epochvolv1.ListVolumesRequest{})
-	if c.requireSuccess(err); response.Volumes[0].GetCorruptBlockCount() != expected {
-		c.reportFailure("corruptBlockCount=%d, expected %d", response.Volumes[0].GetCorruptBlockCount(), expected)
+	c.requireSuccess(err)
+	if volume := response.Volumes[0]; volume.CorruptBlockCount == nil || *volume.CorruptBlockCount != expected {
+		c.reportFailure("expected corrupt_block_count=%d: %v", expected, volume)
 	}
 }
 

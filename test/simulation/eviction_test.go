@@ -87,11 +87,25 @@ func TestRebuiltCopyIsKeptOnceItHasTheOnlyRemoteCopyOfARange(t *testing.T) {
 			c.reportFailure("the scenario needs an optional copy on node %s", rebuilt.name)
 		}
 		c.restoreBackup(replaced, vfs.NewMemory())
-		c.task.SleepFor(2 * lossWindow)
+		if c.task.SleepFor(2 * lossWindow); rebuilt.instance.getReplica(c.group).OptionalCopy != nil {
+			c.reportFailure("the copy on node %s is optional after the loss of a remote disk", rebuilt.name)
+		}
 		c.fillNodeUntil(rebuilt, uint64(capacity.FollowerLimit)+1)
 		c.task.SleepFor(2 * lossWindow)
 		c.returnNorthWithoutBackfill()
 		c.requireWholeRemoteChain()
+	})
+}
+
+func TestCompleteRebuiltCopyIsKeptWhileItsOwnerIsSilent(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.rebuildOnWitness(untilEnd)
+		c.cutRegionPower(east, untilEnd)
+		c.task.SleepFor(2 * lossWindow)
+		c.fillNodeUntil(c.witness, uint64(capacity.FollowerLimit)+1)
+		if c.task.SleepFor(2 * lossWindow); !c.hasWholeLog(c.witness) {
+			c.reportFailure("the only running replica holds %v", c.witness.instance.getReplica(c.group).Ranges)
+		}
 	})
 }
 
@@ -102,7 +116,7 @@ func TestRebuiltCopyIsKeptWhileItsOwnerIsSilent(t *testing.T) {
 		c.cutRegionPower(east, untilEnd)
 		c.task.SleepFor(2 * lossWindow)
 		c.fillNodeExactly(c.witness, capacity.FollowerLimit+1)
-		if c.task.SleepFor(2 * lossWindow); c.pathCounts[evictionPath] > 0 {
+		if c.task.SleepFor(2 * lossWindow); c.pathCounts[evictionPath] > 0 || c.witness.getFillPercent() < capacity.FollowerLimit {
 			c.reportFailure("node %s has evicted its copy without an owner", c.witness.name)
 		}
 	})

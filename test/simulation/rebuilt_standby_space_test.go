@@ -28,7 +28,12 @@ func TestRebuiltStandbyOfVolumeWithFullMirrorIsKept(t *testing.T) {
 		c.faults.allowsFullDisk = true
 		standby := c.rebuildStandbyInWest()
 		c.fillNodeExactly(standby, 96)
-		c.task.SleepFor(10 * time.Second)
+		if c.task.SleepFor(10 * time.Second); !c.hasWholeLog(standby) {
+			c.reportFailure("the full node %s has ranges=%v, expected its whole copy", standby.name, c.getRanges(standby))
+		}
+		if counted := c.group.record.FindCountedFollower(wire.Role_ROLE_STANDBY); counted.GetMember().GetRegion() == regionNames[north] {
+			c.reportFailure("the absent standby would block a takeover: %s", describeRecord(c.group.record))
+		}
 		c.requireWholeRemoteChain()
 		standby.instance.store.DeleteReplica(fillerGroup)
 	})

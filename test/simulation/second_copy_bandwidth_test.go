@@ -30,8 +30,8 @@ func (c *scenario) requireProtectedFor(duration time.Duration) {
 // The last volume writes 400 KB/s. Two others of its node saturate the links of 3 MB/s to both regions.
 func TestSecondRemoteCopyKeepsUpBesideSaturatedLinks(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
-		const loadTime = 30 * time.Second
-		c.backfillRate, c.callFaultPercent = 256<<20, 0
+		const loadTime = 35 * time.Second
+		c.backfillRate = 256 << 20
 		c.prepareLinks(3_000_000)
 		busyConnections := c.connectToNewVolumes(west, north)
 		c.startWriter(c.connectToNewVolume(north, 2), 80*time.Millisecond, loadTime)
@@ -40,7 +40,7 @@ func TestSecondRemoteCopyKeepsUpBesideSaturatedLinks(t *testing.T) {
 		}
 		endTime := c.now + loadTime
 		c.task.SleepFor(lossWindow)
-		c.requireProtectedFor(lossWindow)
+		c.requireProtectedFor(2 * lossWindow)
 
 		// The witness's backfill gets bandwidth too.
 		c.markRegionImpaired(west, 3*time.Second)

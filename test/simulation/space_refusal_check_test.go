@@ -82,7 +82,7 @@ func (i *instance) checkSpaceRefusal(o *operation) error {
 		return errors.New("no node of its group is full" + i.describeFills(o))
 	case !o.isWrite():
 		return errors.New("it stores nothing")
-	case o.mayStoreInHole(), i.mayRetainOverwrittenBlocks(o.connection.group), i.mayLackRemoteVersions(o),
+	case o.mayStoreInHole(), i.mayRetainOverwrittenBlocks(o), i.mayLackRemoteVersions(o),
 		slices.ContainsFunc(record.ListNodes(), isOverfull):
 		return nil
 	}
@@ -129,12 +129,13 @@ func (o *operation) mayStoreInHole() bool {
 	return false
 }
 
-// mayRetainOverwrittenBlocks reports whether g has a snapshot or a pin, or is the base of a clone
-// on the owner's node or the standby's.
-func (i *instance) mayRetainOverwrittenBlocks(g *groupModel) bool {
+// mayRetainOverwrittenBlocks reports whether the group of o has a snapshot or a pin, or is the base of a clone
+// on the owner's node or on a full standby's.
+func (i *instance) mayRetainOverwrittenBlocks(o *operation) bool {
+	g := o.connection.group
 	if standby := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY); standby != nil {
 		if other := i.simulation.findNode(standby.Member.Node).instance; other != nil && other.store != nil &&
-			other.store.IsBaseSource(g.id) {
+			other.store.IsBaseSource(g.id) && other.node.isFullFor(o) {
 			return true
 		}
 	}

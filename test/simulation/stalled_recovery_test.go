@@ -9,6 +9,7 @@ import (
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/wire"
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // checkTakeoverTime cuts the owner's power, and stalls the disk of the follower with role at the first seal.
@@ -51,6 +52,14 @@ func TestTakeoverDoesNotWaitForAStalledFollower(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The error's pattern requires a delay of about the stall's 15 s.
+func TestTakeoverDoesNotWaitForAStalledMirror(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		knownissue.ExpectFailure(t, "A takeover waits for a mirror whose disk stalls",
+			c.checkTakeoverTime(wire.Role_ROLE_MIRROR, 15*time.Second), `^the takeover took (1[5-9]|2\d)\.`)
+	})
 }
 
 // The last write is only on the owner's disk and in the mirror's memory. A third node keeps the region alive.
