@@ -24,7 +24,7 @@ The epoch commits only while the node's record still has the incarnation that an
 
 **A fetch** leaves a stalled source after about 5 s, since that node is silent from 2 s on. The suspected 20 s did not show. But the next attempt needed that node's seal, and now omits it as a source: `TestFetchLeavesAStalledSource` measures a takeover of about 9 s.
 
-**Not done.** Leaving the region at once when the mirror stalls. Disks of a loaded fleet stall for seconds, and the volume would then be away for at least `node_timeout`.
+**Not done.** Leaving the region at once when the mirror stalls. Disks of a loaded fleet stall for seconds, and the volume would then be away for at least `node_timeout`. That case stays open: `TestTakeoverDoesNotWaitForAStalledMirror` measures 19 s for a stall of 15 s.
 
 **Cost.** One more commit of the quorum for the first such recovery of a process, and a directory update of every node. A first attempt gives a slow disk 1.5 s instead of 2 s, and a repeated one the whole time.
 

@@ -1154,8 +1154,7 @@
       new: ""
 - name: last-remote-range-evicted
   rule: An optional copy becomes permanent once a remote store is lost
-  package: ./internal/coordinator/reconciler
-  test: TestStandbyRegionTransitions
+  test: TestRebuiltCopyIsKeptOnceItHasTheOnlyRemoteCopyOfARange
   edits:
     - file: internal/coordinator/reconciler/standby_region.go
       old: " || p.IsOptionalCopyNeeded"
