@@ -114,6 +114,18 @@ func TestSecondCopyGivesWayOnlyToWrites(t *testing.T) {
 	}
 }
 
+// No controller has suspended the standby, as while the quorum is down.
+func TestMirrorBesideAnUnheardStandbyIsASecondCopy(t *testing.T) {
+	m := startTestMirror(t)
+	m.receiveWrites(5, 5)
+	m.proveReplacement()
+	for now, expected := range map[time.Duration]capacity.Class{0: capacity.ClassFurtherCopy, 2 * contactTimeout: capacity.ClassSecondCopy} {
+		if m.loop.now = now; m.getMirrorClass() != expected {
+			t.Errorf("class=%d after a silence of %s, expected %d", m.getMirrorClass(), now, expected)
+		}
+	}
+}
+
 // The controller would remove every such copy of a restarted node at once.
 func TestPausedCatchUpIsNotReportedAsAnEviction(t *testing.T) {
 	m := startTestMirror(t)

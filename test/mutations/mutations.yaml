@@ -3035,7 +3035,8 @@
       new: " != nil && g."
 - name: unheard-standby-proves-copy
   rule: A mirror's copy is a third one only while the standby is heard
-  test: TestMirrorKeepsItsCopyWhileTheStandbyIsDown
+  test: TestMirrorBesideAnUnheardStandbyIsASecondCopy
+  package: ./internal/replication
   edits:
     - file: internal/replication/discard.go
       old: " && g.engine.isStoreHeard(remote.Member)"
