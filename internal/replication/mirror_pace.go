@@ -9,7 +9,7 @@ import (
 
 // A copy with a hole must fetch before it can take over, and a backfill costs more than the writes that it replaces.
 // So a mirror that is merely busy slows its writers. It falls behind only while it is stalled, slow or full.
-// journal/recovery-under-overload.md has the measurements.
+// journal/bugs/busy-mirrors-fall-behind.md has the measurements.
 
 const (
 	// Once a write that was answered lateMirrorLag ago is still unsent, the mirror's session
