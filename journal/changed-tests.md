@@ -582,3 +582,36 @@ Models that wrote none of the changes compared the tests with that commit. These
 | `TestRestoredOwnerSuppliesItsPrefixWithoutAController` | Slightly weaker: it waits for one round of leases |
 | `hasOnlyContentChanged` | Slightly weaker: it also accepts the reason `disk_loss` |
 | The collector's expected failure became assertions | Slightly weaker. Collection still waits for the index if the victim holds index pages, or if 8 relocations are queued |
+
+## Review of the changes from b501b836 on
+
+A model that wrote none of the changes compared every changed or deleted test, model and mutation with that commit. These were weaker, and are repaired.
+
+| Test | What it had lost | Repair |
+|---|---|---|
+| `TestTakeoverDoesNotWaitForAStalledFollower` | The mirror's case, and its known issue. Its replacement allows `node_timeout` | The old case still fails, with 19 s against 6 s. It is the expected failure `TestTakeoverDoesNotWaitForAStalledMirror` |
+| `TestSecondRemoteCopyKeepsUpBesideSaturatedLinks` | Half of its 10 s of samples, and the injected faults of calls | Both are back, and it passes |
+| `TestOutageFollowersReturnToSeparateFailureDomains` | It polled for up to two minutes more | The old delay is back |
+| `TestClonesAreFilledAfterNodeFailureDuringTheirSpreading` | The case of 6 clones | Back beside those of 26 |
+| `TestRebuiltCopyIsKeptWhileItsOwnerIsSilent` | The complete copy, and any look at the store | It checks the fill, and `TestCompleteRebuiltCopyIsKeptWhileItsOwnerIsSilent` is the old test |
+| `TestRebuiltCopyIsKeptOnceItHasTheOnlyRemoteCopyOfARange` | Unchanged, but it no longer caught its mutation, since no complete copy is evicted | It requires that the copy stops being optional, and catches the mutation again |
+| `TestRebuiltStandbyOfVolumeWithFullMirrorIsKept` | The check that the absent standby is not counted | Back, with one of the rebuilt store |
+| `mayRetainOverwrittenBlocks` | A clone's base on any standby excused `ENOSPC` | Only that on a full standby does |
+| `requireCorruptBlockCount` | It took an unknown count for 0 | It requires a count |
+| `TestNewCopyEvictsOnlyFurtherCopies` | The case with transient bytes | Back |
+
+| Accepted change | Reason |
+|---|---|
+| Tests that required the eviction of a complete rebuilt standby, or one for a reservation | They required the bugs. The eviction of an incomplete copy is still tested |
+| `TestOverwritesSucceedOnNearlyFullRebuiltStandby` uses a filler | The overwrites and the fill are the same. With the old growth, one seed gets `ENOSPC` at 91%, which is the documented cost of keeping the copy |
+| The mutation `eviction-drops-released-log` is deleted, and `former-standby-dropped` names a unit test | Both need the eviction of a complete copy, which only 77829a80 does. `retainWitnessLog` now has no mutation |
+| `clone-without-remote-copy`, `retire-slow-mirror-of-crashed-owner` and `rebuilt-standby-evicted-early` name other scenarios | Their edits are the same |
+| `loseEveryFullCopy` waits `node_timeout` | That was its old duration. Without the wait, its assertion reads the incidents in another order |
+| `TestLossWindowHoldsIfACrashDiscardsReorderedLog` exposes the arrived blocks | The real transport does so. With 576 KiB unreadable instead of 64, as for compressed chunks on four stripes, the worst lag is 4.85 s |
+| The model accepts a seal from memory | It raises no floor, and the checks of leases, stale reads and confirmed writes are unchanged |
+| A `disk_slow` mirror stays counted, a silent standby is suspended, and an evicted mirror moves | The old expectations were the bugs. The limits of latency are unchanged |
+| `TestNewLeaderKeepsANodeThatOtherRegionsHeardRecently` reads the incidents | The suspension no longer shows a false timeout |
+| Two scenarios pause the former mirror during a failback | The move would otherwise compare it first, which has its own test |
+| Fills follow `MirrorCopyLimit` | The limit itself moved by one point |
+| `checkMinFullCopyCount` allows an unknown count for 2 s | The lower bound must hold in every listing |
+| `TestRecoveryIsBoundedAfterAnOutageOfTheStandbysRegion` | It now asserts the bound. The case that remains is a new expected failure |
