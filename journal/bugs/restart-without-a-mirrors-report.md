@@ -12,7 +12,7 @@
 
 The worst lag of the sweep is now 4.95 s, after a restart of both nodes. A simulated restart takes 0.3 s. Without a mirror, nothing can leave during a longer one, so the downtime adds to the lag.
 
-**Tests.** `TestLossWindowHoldsThroughEachInterruptionWithoutAMirrorsReport`, and three new loads of `TestLossWindowHoldsThroughEachInterruptionOfTheOwner`. Both fail without the fixes. The simulated SIGTERM never exceeded the window, and only the real one did.
+**Tests.** `TestLossWindowHoldsThroughEachInterruptionWithoutAMirrorsReport`, and three new loads of `TestLossWindowHoldsThroughEachInterruptionOfTheOwner`. Both fail without the fixes. The simulated SIGTERM did not exceed the window before the fix, and only the real one did. The independent test's script passed once each with SIGKILL, SIGTERM and a restarted mirror.
 
 | Rejected option | Reason |
 |---|---|
@@ -23,3 +23,12 @@ The worst lag of the sweep is now 4.95 s, after a restart of both nodes. A simul
 | The two followers fetch in opposite orders | It needs no report, but the nodes of one region share a link, and would have to agree on their order |
 
 **Cost.** An early reply that has waited for the budget also waits for one commit, beside the mirror's echo. If the first follower fails together with the owner, the other gets the tail 0.3 to 0.8 s later. If its link is slower than the documented bounds, that takes 4 s.
+
+Without a mirror, that cost was below the noise of three alternating runs of 4 s. They had one node in each region, three busy cores, stores in memory and a link of 20 MB/s at 40 ms. A slow disk was not measured.
+
+| | Before | After |
+|---|---|---|
+| Light load alone, commit p50, ms | 0.85, 0.71, 0.76 | 0.84, 0.71, 0.69 |
+| Light load beside bulk, p50, ms | 0.70, 0.90, 1.12 | 0.85, 0.80, 0.66 |
+| Its p99, ms | 578, 301, 344 | 210, 508, 397 |
+| Bulk of 32 KiB writes before compression, MB/s | 27.3, 33.4, 34.0 | 31.8, 32.6, 31.4 |
