@@ -6,3 +6,72 @@
 3. How long do a second node's loss during the outage and the failback take under load?
 
 One machine cannot answer them. They need nodes whose own cores and disks are saturated while the controllers' and the clients' are not. A quarter of the fleet has the same load for each node, so it answers them first. The whole fleet then adds the controller's work for 1,333 volumes at once.
+
+## Method
+The machines and load are those of [docs/fleet.md](../docs/fleet.md), with the defaults and stores at the documented size. A quarter has 12 nodes and 1,000 volumes. Each fault falls into a burst of three times the load. A killed node restarts after 12 to 20 s, and the region is cut off and killed with the active controller.
+
+The steps are the times of the failover reports, in seconds from the last contact: half / 90% / last. "Writable" is the incident's median and last. Each row is one run on its own set of machines, and `check` found no violation in any.
+
+## Before: a quarter at b501b836
+
+| Fault | Volumes | Detected | Sealed | Fetched | Committed | Writable |
+|---|---|---|---|---|---|---|
+| First node | 32 | 3.3 / 3.3 / 3.3 | 4.1 / 4.1 / 4.1 | 4.2 / 4.2 / 4.2 | 4.5 / 4.7 / 4.8 | 4.5 / 4.8 |
+| Another, 30 s later | 141 | 3.3 / 3.4 / 10.3 | 3.9 / 4.6 / 10.9 | 4.0 / 10.9 / 28.9 | 4.3 / 11.3 / 29.3 | 8.0 / **29.3** |
+| A third | 66 | 3.3 / 11.9 / 12.9 | 4.0 / 12.4 / 13.2 | 8.6 / 12.9 / 13.7 | 9.0 / 13.4 / 14.1 | 11.8 / **14.3** |
+| A region | 334 | 10.1 / 10.1 / 10.1 | 10.3 / 10.3 / 59.6 | 10.3 / 11.0 / 62.7 | 10.7 / 11.4 / 63.0 | 10.7 / **63.0** |
+| A node during the outage | 105 | 3.2 / 3.3 / 3.3 | 3.8 / 3.8 / 3.8 | 3.9 / 4.1 / 4.1 | 4.8 / 5.2 / 5.3 | 21.0 / **21.6** |
+
+45, 21 and 59 volumes had no takeover, and waited for their node's restart. The steps omit them. Nine volumes of the region were still fetching from the last node when it was killed.
+
+Detection, the seal and the commit were never the problem. Every late volume had to fetch, or had no complete mirror:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A fetch shared 512 KiB of each commit with all backfills, and a loaded node makes 10 to 25 commits a second | Single fetches of up to 32 s | [Its own part of each commit](recovery-under-overload.md) |
+| Nodes evicted mirrors' copies for reservations and for pinned versions | 934 copies | Only data that lasts evicts a copy |
+| A busy mirror dropped its backlog, and could not catch up in the burst | After the two changes above, 350 to 540 of 1,000 mirrors were incomplete | [It slows its writers](bugs/busy-mirrors-fall-behind.md) |
+
+The same run reported 124 breaches of the loss window, which [were false](bugs/false-breach-after-crash-in-burst.md). No later run reported one.
+
+With the first two changes, at 3c58447e, the five faults took 10.3, 5.2, 7.3, 12.0 and 22.4 s, and 247 copies were evicted. The changes were not measured one by one.
+
+## After: the whole fleet at 2dd64024
+
+| Fault | Volumes | Detected | Sealed | Fetched | Committed | Writable |
+|---|---|---|---|---|---|---|
+| First node | 70 | 3.4 / 3.4 / 3.5 | 4.0 / 4.3 / 4.4 | 4.1 / 4.4 / 4.6 | 4.5 / 4.9 / 5.5 | 4.5 / 5.5 |
+| Another, 30 s later | 110 | 3.2 / 3.4 / 3.4 | 4.0 / 4.5 / 4.6 | 4.1 / 7.9 / 8.4 | 4.6 / 8.4 / 8.8 | 4.6 / **8.8** |
+| A region | 1,328 | 10.4 / 10.5 / 10.5 | 10.8 / 10.8 / 10.8 | 10.8 / 10.8 / 13.8 | 11.6 / 11.8 / 14.5 | 11.6 / 14.5 |
+| A node during the outage | 113 | 3.3 / 3.3 / 3.3 | 3.9 / 4.0 / 4.1 | 3.9 / 4.1 / 4.2 | 4.3 / 4.5 / 5.2 | 4.5 / **21.2** |
+
+The limits are 3.75 s for a node, which is the lease, and 10 s for a region, plus about four round trips.
+
+- **The second node's last 18 volumes** all went to one mirror, whose machine had 38% of its time stolen and whose commits took 54 ms. Storing their tails took up to 4.1 s.
+- **The region's last volumes** were synchronous ones, whose standby fetched from the witness. 1,260 needed no fetch.
+- **During the outage,** 40 volumes waited for their node's restart. At the documented size, mirrors give their space to the rebuilt standbys. The others were committed after 5.2 s.
+
+At the clients, the number of unwritable volumes was back at its usual level of 20 to 75 by the 14th second after the region's loss. That level comes from handovers, and hides a node's last volumes. No surviving node was reported as down or slow, no leader resigned, and no volume of the main class stalled for longer than the 22 s above.
+
+Before the first fault, the burst was carried to 81.6%, and at most 94 of 4,000 mirrors were incomplete. So slowing the writers cost no throughput that one run can show. 8113ae50 has since widened a late mirror's window, and has not run on the fleet.
+
+## The failback
+
+| Run | Volumes | Seconds |
+|---|---|---|
+| A quarter at b501b836 | 334 | 25 |
+| A quarter at 3c58447e | 334 | 73 |
+| The whole fleet at 2dd64024 | 1,328 | **96**; 1,001 after 35 s |
+
+Each began under the steady load, as soon as the region was `active`. The whole fleet moved 29 volumes a second at first, where 77829a80 moved 3. Since cfcd9547 a move first waits for its future mirror's copy, which is the likely cause of the tail: 203 of the last 262 volumes went to seven of the 16 nodes. Why those copies were late was not traced.
+
+## What stands in the way
+
+| Target | Result | What stands in the way |
+|---|---|---|
+| A node within 6 s | 5.5 and 8.8 s | A starved mirror must store its tails before it serves |
+| The same during an outage | 5.2 s with a mirror's copy | Two regions of the documented size cannot hold three copies |
+| A region within 15 s | 14.5 s | |
+| A failback within 60 s | 96 s | Not traced |
+
+The prefill alone evicted 148 mirrors' copies on the whole fleet. All but two had returned when the load began.

@@ -141,7 +141,7 @@ The same plan as before, with the defaults. `check` found no violation, and the 
 | A node is killed, and restarts after 20 s | 68 | 5.3 |
 | Another region is cut off and killed 35 s later, with the active controller | 1,333 | **17.0** |
 
-One survivor was declared slow during the failover, and its last volume was writable after 17.9 s. **Four volumes of the killed node reported a lag of up to 5.3 s.** Whether their writes really stayed in one region for that long is not known.
+One survivor was declared slow during the failover, and its last volume was writable after 17.9 s. **Four volumes of the killed node reported a lag of up to 5.3 s.** Later runs showed that [such reports were false](bugs/false-breach-after-crash-in-burst.md).
 
 Part of the gain over 32.6 and 55.2 s is the machines. Another part is that the generators' scrapes of `/metrics` had saturated the controller's loop, in every earlier run of a whole fleet too.
 

@@ -35,3 +35,7 @@ Reviews found these tests less strict than they once were:
 
 - The offer of a restarted node has no deadline. After a lossless failover from such a tail, the new owner therefore counted a breach of 15 to 19 s (one run). Until the seal the tail was only in the followers' memory, so the breach may be right.
 - Owner, standby and witness restarted while the controllers were paused, and the home region was then lost. Two volumes had no failover after 45 s, also with 91abe14. In the simulation the region became `failed` after 62 s, which matches the minute that a starting node gets. That minute was not shortened.
+
+## Late commits and the discard check
+
+Seed 1848 of `TestRandomFaultsWithStatusChecks` failed the discard check at 0dbcd266. A controller released a retired mirror on a valid proof, and every machine then lost power. The transaction committed 5.07 s later, past the check's 5 s. The owner, the standby and the witness still had the data on their disks, so nothing was changed.
