@@ -47,7 +47,7 @@ With the first two changes, at 3c58447e, the five faults took 10.3, 5.2, 7.3, 12
 
 The limits are 3.75 s for a node, which is the lease, and 10 s for a region, plus about four round trips.
 
-- **The second node's last 18 volumes** all went to one mirror, whose machine had 38% of its time stolen and whose commits took 54 ms. Storing their tails took up to 4.1 s.
+- **The second node's last 18 volumes** all went to one mirror, whose machine had 38% of its time stolen and whose commits took 54 ms. Their fetch, which also stores a mirror's tail, took up to 4.1 s.
 - **The region's last volumes** were synchronous ones, whose standby fetched from the witness. 1,260 needed no fetch.
 - **During the outage,** 40 volumes waited for their node's restart. At the documented size, mirrors give their space to the rebuilt standbys. The others were committed after 5.2 s.
 
@@ -69,7 +69,7 @@ Each began under the steady load, as soon as the region was `active`. The whole 
 
 | Target | Result | What stands in the way |
 |---|---|---|
-| A node within 6 s | 5.5 and 8.8 s | A starved mirror must store its tails before it serves |
+| A node within 6 s | 5.5 and 8.8 s | The fetch of a mirror that is short of CPU time |
 | The same during an outage | 5.2 s with a mirror's copy | Two regions of the documented size cannot hold three copies |
 | A region within 15 s | 14.5 s | |
 | A failback within 60 s | 96 s | Not traced |
