@@ -596,6 +596,7 @@ A model that wrote none of the changes compared every changed or deleted test, m
 | `TestRebuiltCopyIsKeptWhileItsOwnerIsSilent` | The complete copy, and any look at the store | It checks the fill, and `TestCompleteRebuiltCopyIsKeptWhileItsOwnerIsSilent` is the old test |
 | `TestRebuiltCopyIsKeptOnceItHasTheOnlyRemoteCopyOfARange` | Unchanged, but it no longer caught its mutation, since no complete copy is evicted | It requires that the copy stops being optional, and catches the mutation again |
 | `TestRebuiltStandbyOfVolumeWithFullMirrorIsKept` | The check that the absent standby is not counted | Back, with one of the rebuilt store |
+| `TestEvictedCopyLeavesTheVolumeDegraded` | Its mutation survived, since the controller now corrects the owner's state | It also reads the owner's state |
 | `mayRetainOverwrittenBlocks` | A clone's base on any standby excused `ENOSPC` | Only that on a full standby does |
 | `requireCorruptBlockCount` | It took an unknown count for 0 | It requires a count |
 | `TestNewCopyEvictsOnlyFurtherCopies` | The case with transient bytes | Back |
@@ -615,3 +616,5 @@ A model that wrote none of the changes compared every changed or deleted test, m
 | Fills follow `MirrorCopyLimit` | The limit itself moved by one point |
 | `checkMinFullCopyCount` allows an unknown count for 2 s | The lower bound must hold in every listing |
 | `TestRecoveryIsBoundedAfterAnOutageOfTheStandbysRegion` | It now asserts the bound. The case that remains is a new expected failure |
+
+Of 26 mutations that name these tests or their neighbours, three survive the named test, and did so at b501b836 too: `owner-releases-reference-copy`, `region-ignores-returning-standby` and `region-ignores-unreached-former-standby`. The whole package was not run against them.

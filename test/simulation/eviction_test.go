@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,6 +56,11 @@ func TestEvictedCopyLeavesTheVolumeDegraded(t *testing.T) {
 				c.task.SleepFor(2 * lossWindow)
 				c.requirePath(evictionPath)
 				protection := c.getListedVolume().Protection
+				if statuses := c.listGroupStatuses(c.findNode(c.group.record.Owner.Node)); !slices.ContainsFunc(statuses, func(status *wire.GroupStatus) bool {
+					return status.Id == c.group.record.Id && status.Protection == wire.Protection_PROTECTION_DEGRADED
+				}) {
+					c.reportFailure("the owner reports %v, expected group %d as degraded", statuses, c.group.id)
+				}
 				c.returnNorthWithoutBackfill()
 				if c.requireWholeRemoteChain(); protection != "degraded" {
 					c.reportFailure("the volume was %s after the eviction, expected degraded", protection)

@@ -101,12 +101,7 @@ func TestReleasedWitnessCountsAsEmptyBeforeItAnswers(t *testing.T) {
 		c.task.SleepFor(time.Second / 2)
 		c.blockSessions(func(from *endpoint) bool { return from.lane == replication.LaneLog && from.node == c.witness })
 		c.waitUntilTrue("the witness has released its ranges", func() bool { return !hasWitnessData() })
-		request := &wire.NodeRequest{
-			FormatVersion: wire.FormatVersion, ClusterId: c.cluster.ClusterID, NodeName: c.owner.name, Kind: &wire.NodeRequest_Dump{Dump: &wire.DumpRequest{}},
-		}
-		var response *wire.NodeResponse
-		c.owner.instance.engine.HandleRequest(request, func(reply *wire.NodeResponse) { response = reply })
-		if groups := response.GetStatus().GetGroups(); len(groups) != 1 || groups[0].IsWitnessNeeded {
+		if groups := c.listGroupStatuses(c.owner); len(groups) != 1 || groups[0].IsWitnessNeeded {
 			c.reportFailure("the owner's status is %v, expected one group whose witness holds nothing", groups)
 		}
 		c.blockSessions(nil)
@@ -195,4 +190,14 @@ func TestOldStandbyKeepsItsCopyWhenARoleSwapCrossesARelease(t *testing.T) {
 		}
 		c.blockSessions(nil)
 	})
+}
+
+// listGroupStatuses returns what n itself reports of the groups that it owns.
+func (c *scenario) listGroupStatuses(n *node) []*wire.GroupStatus {
+	request := &wire.NodeRequest{
+		FormatVersion: wire.FormatVersion, ClusterId: c.cluster.ClusterID, NodeName: n.name, Kind: &wire.NodeRequest_Dump{Dump: &wire.DumpRequest{}},
+	}
+	var response *wire.NodeResponse
+	n.instance.engine.HandleRequest(request, func(reply *wire.NodeResponse) { response = reply })
+	return response.GetStatus().GetGroups()
 }
