@@ -34,12 +34,16 @@ func checkMountPoint(node Unit, found filesystem, inspect func(path string) (fil
 	if node.mountPoint == "" {
 		return nil
 	}
-	disk, diskErr := inspect(node.mountPoint)
-	parent, parentErr := inspect(filepath.Dir(filepath.Clean(node.mountPoint)))
+	path, err := filepath.EvalSymlinks(node.mountPoint)
+	if err != nil { // An absent path has its parent's filesystem, and inspect reports any other error.
+		path = filepath.Clean(node.mountPoint)
+	}
+	disk, diskErr := inspect(path)
+	parent, parentErr := inspect(filepath.Dir(path))
 	switch err := errors.Join(diskErr, parentErr); {
 	case err != nil:
 		return err
-	case disk.deviceID == parent.deviceID && filepath.Clean(node.mountPoint) != "/":
+	case disk.deviceID == parent.deviceID && path != "/":
 		return fmt.Errorf("mount_point %s of node %s is on the same filesystem as its parent: mount its disk", node.mountPoint, node.Identity.Name)
 	case disk.deviceID != found.deviceID:
 		return fmt.Errorf("data_directory %s of node %s is not on the disk of its mount_point %s", node.DataDirectory, node.Identity.Name, node.mountPoint)

@@ -140,6 +140,29 @@ func TestUnmountedMountPointIsRefused(t *testing.T) {
 	}
 }
 
+func TestSymbolicLinkToUnmountedDirectoryIsRefused(t *testing.T) {
+	linkDirectory, targetDirectory := t.TempDir(), t.TempDir()
+	for name, isMounted := range map[string]bool{"mounted": true, "unmounted": false} {
+		link, target := filepath.Join(linkDirectory, name), filepath.Join(targetDirectory, name)
+		if err := errors.Join(os.Mkdir(target, 0o700), os.Symlink(target, link)); err != nil {
+			t.Fatal(err)
+		}
+		inspect := func(path string) (filesystem, error) {
+			switch base := filepath.Base(path); {
+			case path == linkDirectory:
+				return filesystem{deviceID: 1}, nil
+			case base == "mounted":
+				return filesystem{deviceID: 3}, nil
+			}
+			return filesystem{deviceID: 2}, nil
+		}
+		found, _ := inspect(link)
+		if err := checkMountPoint(Unit{mountPoint: link}, found, inspect); (err == nil) != isMounted {
+			t.Errorf("%s: the error is %v", name, err)
+		}
+	}
+}
+
 func TestDiskAtAnotherMountPointIsRefused(t *testing.T) {
 	for _, test := range []struct{ configured, existing, expectedError string }{
 		{"a/1 b/2", "", ""},
