@@ -201,6 +201,18 @@ func (m *socketMemory) admitRetransmission() {
 	m.extendInputDueTime()
 }
 
+// isReceivingRetransmission reports whether input still arrives in the space that admitRetransmission has added.
+// The window can stay closed until the last dropped segment, whatever the rate of the client's TCP.
+func (m *socketMemory) isReceivingRetransmission() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.admittedBytes == 0 {
+		return false
+	}
+	silence, err := network.GetReceiveSilence(m.socket)
+	return err == nil && silence < stallTimeout
+}
+
 func (m *socketMemory) restoreUnsentLimit() {
 	if !m.isBulk || m.hasBulkBatch {
 		m.hasBulkBatch = false

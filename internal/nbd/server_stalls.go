@@ -45,7 +45,8 @@ func (c *connection) advanceStallTimers() (isStalled bool) {
 		return false
 	}
 	isInputStalled := c.receiveStall.advanceTimer(stallTimeout) && c.isAwaitingInput()
-	isOutputStalled := c.sendStall.advanceTimer(stallTimeout) && c.isAwaitingAcknowledgement()
+	isOutputStalled := c.sendStall.advanceTimer(stallTimeout) && c.isAwaitingAcknowledgement() &&
+		!c.socketMemory.isReceivingRetransmission()
 	return c.probeStall.advanceTimer(stallTimeout) || isInputStalled || isOutputStalled
 }
 

@@ -3,8 +3,11 @@ package nbd_test
 import (
 	"errors"
 	"io"
+	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
@@ -93,6 +96,32 @@ func TestPauseWithoutDroppedInputRestoresTheReceiveBuffer(t *testing.T) {
 // that segment in sequence. The write's pause ends only once the read's reply is sent.
 func TestReplyIsSentAfterDroppedInputClosedTheClientsWindow(t *testing.T) {
 	t.Parallel()
+	checkReplyAfterDroppedInput(t, unlimitedPacingRate)
+}
+
+// BBR can lower its rate that far after the loss. The window then stays closed for longer than the stall timeout.
+// The kernel decides how much input it drops, which suffices for about a third of the connections.
+func TestReplyIsSentAfterSlowRetransmissionOfDroppedInput(t *testing.T) {
+	t.Parallel()
+	var subtests sync.WaitGroup
+	for range 8 {
+		subtests.Go(func() { t.Run("connection", func(t *testing.T) { checkReplyAfterDroppedInput(t, 100<<10) }) })
+	}
+	subtests.Wait()
+}
+
+const unlimitedPacingRate = -1
+
+func (c rawClient) setPacingRate(t *testing.T, bytesPerSecond int) {
+	socket, err := c.socket.SyscallConn()
+	nbdtest.RequireSuccess(t, err)
+	nbdtest.RequireSuccess(t, socket.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, bytesPerSecond)
+	}))
+	nbdtest.RequireSuccess(t, err)
+}
+
+func checkReplyAfterDroppedInput(t *testing.T, retransmissionBytesPerSecond int) {
 	f := startSharedFixture(t, nbd.Limits{MaxRequestBytes: 1})
 	f.ExhaustInputCapacity()
 	client := f.dialWithOpenWindow(t)
@@ -101,9 +130,11 @@ func TestReplyIsSentAfterDroppedInputClosedTheClientsWindow(t *testing.T) {
 	nbdtest.WaitUntil(t, "the client's window was closed", func() bool { return f.IsWindowClosed(address) })
 	sent := client.sendPausedPayload()
 	nbdtest.WaitUntil(t, "input was dropped", func() bool { return f.HasDroppedInput(address) })
+	client.setPacingRate(t, retransmissionBytesPerSecond)
 
 	client.expectSimpleReply(0)
 	_, err := io.CopyN(io.Discard, client.socket, pausedPayloadBytes)
+	client.setPacingRate(t, unlimitedPacingRate)
 	nbdtest.RequireSuccess(t, errors.Join(err, <-sent))
 	client.expectSimpleReply(0)
 }

@@ -20,6 +20,20 @@ keeps its memory for longer than 2 s, up to the 30 s of a reply batch.
 **Tests.** `TestReplyIsSentAfterDroppedInputClosedTheClientsWindow` failed 4 of 5 runs without the fix. `TestClientIsNotStalledWhileTheLoopIgnoresItsSocket` covers the loop.
 On real processes, fio failed in 4 of 6 runs before, and in 0 of 6 after.
 
+## A slow retransmission still counted as a stall
+
+**Found by** stress runs of `TestReplyIsSentAfterDroppedInputClosedTheClientsWindow`, which failed about 5 times in 150 on busy cores.
+
+**Cause.** `ss` at the reset showed a client that was still retransmitting 1.3 MB, which BBR paced at 3.5 Mbit/s after the loss. The window stays closed until the last of those segments.
+The stall timers waited only while the buffer refused input, and for a multiple of the silence. Here the buffer had room, and the silence was 8 ms.
+
+**Fix.** A closed window is no stall while input has arrived in the added space within the stall timeout.
+
+**Cost.** A client in that state that really stops reading keeps its memory until 2 s after its last input. The transfer timeout still applies.
+
+**Tests.** The first test then passed 250 of 250 runs, with 14 processes on 3 cores. `TestReplyIsSentAfterSlowRetransmissionOfDroppedInput` limits the client's rate.
+It failed 4 of 6 runs without the fix, and 0 of 30 with it.
+
 ## Two tests that failed under load
 
 `TestClientThatIsPacedAfterRetransmissionIsNotStalled` had another cause. It timed its pause from before it encoded 16 MiB, which takes over a second on a loaded machine
