@@ -85,8 +85,9 @@ func (c *connection) probeExport(ctx context.Context, granted <-chan struct{}) b
 }
 
 // probeClient sends the first byte of the reply to request, which does not depend on the result, and
-// returns true once the client has read it. The connection must have no other request.
-func (c *connection) probeClient(ctx context.Context, granted <-chan struct{}, request *pausedRequest) bool {
+// returns true once the client has read it or has continued its payload. The connection must have no other request.
+func (d *requestDecoder) probeClient(ctx context.Context, granted <-chan struct{}, request *pausedRequest) bool {
+	c := d.connection
 	hasPayload := request.refusal == nil && (request.header.command == CommandRead || request.header.command == CommandWrite)
 	// The private options can put a notice before the reply.
 	if !hasPayload || c.features.hasForwarding || c.features.hasNotices {
@@ -101,11 +102,64 @@ func (c *connection) probeClient(ctx context.Context, granted <-chan struct{}, r
 		probe.replyPart, probe.precedesAdmission = replyProbe, true
 		probe.CompleteRequest(nil)
 	}
-	for interval := minPeerPollInterval; c.budget.hasRequests() || !network.HasPeerReadOutput(c.socket); {
+	payload := payloadProbe{decoder: d, payloadBytes: int(getWritePayloadBytes(request.header))}
+	for interval := minPeerPollInterval; ; {
+		receivedBytes := len(d.undecoded)
+		if !c.budget.hasRequests() && (network.HasPeerReadOutput(c.socket) || payload.pollProgress()) {
+			return true
+		}
+		if len(d.undecoded) > receivedBytes {
+			interval = minPeerPollInterval
+		}
 		if !awaitUnlessGranted(ctx, granted, time.After(interval)) {
 			return false
 		}
 		interval = min(2*interval, scanInterval)
 	}
-	return true
+}
+
+// payloadProbe detects a running client that reads no reply before it has sent its whole payload, as QEMU does.
+// It moves the written part of the payload from the sockets to decoder.undecoded. Only a running client adds more.
+type payloadProbe struct {
+	decoder      *requestDecoder
+	payloadBytes int
+	// initialBytes is an upper bound of the payload that the client had written when isStarted was set.
+	initialBytes int
+	isStarted    bool
+}
+
+// pollProgress reports whether more than initialBytes have arrived. It reads only input that has arrived.
+func (p *payloadProbe) pollProgress() bool {
+	if !p.isStarted && !p.startReadAhead() {
+		return false
+	}
+	d := p.decoder
+	for {
+		unreadBytes, _ := network.CountUnreadBytes(d.connection.socket)
+		start, end := len(d.undecoded), len(d.undecoded)+unreadBytes
+		if unreadBytes == 0 || end > p.initialBytes {
+			return end > p.initialBytes
+		}
+		byteCount, err := d.connection.stream.Read(d.undecoded[start:end])
+		d.undecoded = d.undecoded[:start+byteCount]
+		if err != nil { // The connection has ended, which the next read after the pause reports too.
+			return false
+		}
+	}
+}
+
+// startReadAhead returns false if the client has written the whole payload, or the share has no room for the buffer.
+func (p *payloadProbe) startReadAhead() bool {
+	d, c := p.decoder, p.decoder.connection
+	if len(d.undecoded) >= p.payloadBytes || c.features.isTLS { // The sockets count ciphertext.
+		return false
+	}
+	pendingBytes, isLocal := network.CountPendingInput(c.socket)
+	p.initialBytes = len(d.undecoded) + pendingBytes
+	// endPause releases the charge.
+	p.isStarted = isLocal && p.initialBytes < p.payloadBytes && c.budget.acquireAmount(resourceInputBytes, int64(pendingBytes))
+	if p.isStarted {
+		d.undecoded = append(make([]byte, 0, p.initialBytes), d.undecoded...)
+	}
+	return p.isStarted
 }

@@ -63,29 +63,47 @@ type stalledClients struct{ fixture }
 const stalledRequestBytes = 8 << 20
 
 func startStalledClients(t *testing.T, listener net.Listener, command uint16, requestBytes uint32) stalledClients {
+	return startClientsWithPayload(t, listener, command, requestBytes, 0)
+}
+
+func startClientsWithPayload(t *testing.T, listener net.Listener, command uint16, requestBytes uint32, sentPayloadBytes int) stalledClients {
 	clientCount := int(192 << 20 / requestBytes)
 	backend := nbdtest.NewBackend()
 	options := nbd.ServerOptions{
 		Backend: backend, SharedBudget: nbd.NewSharedBudget(160<<20, nbd.DefaultMaxSocketBytes), Limits: nbd.Limits{TransferTimeout: time.Hour},
 	}
 	f := stalledClients{fixture{Server: nbdtest.StartServerOnListener(t, listener, options), backend: backend}}
+	allSent := make(chan struct{})
+	defer close(allSent)
 	for index := range clientCount {
-		socket, err := net.Dial(listener.Addr().Network(), f.Address)
-		nbdtest.RequireSuccess(t, err)
-		t.Cleanup(func() { _ = socket.Close() })
 		name := fmt.Sprint("stalled-", index)
-		f.addVolume(name)
-		_, err = socket.Write(encodeFields(uint32(3), encodeOption(1, name)))
-		nbdtest.RequireSuccess(t, err)
-		_, err = io.ReadFull(socket, make([]byte, 18+10))
-		nbdtest.RequireSuccess(t, err)
-		_, err = socket.Write(encodeRequest(0, command, 0, requestBytes))
+		if volume := f.addVolume(name); sentPayloadBytes > 0 { // A probe during the write below would find a running client.
+			volume.SetInterceptor(func(request *nbd.Request) {
+				go func() {
+					<-allSent
+					volume.ExecuteRequest(request)
+				}()
+			})
+		}
+		socket := f.dialSocket(t, listener.Addr().Network(), name)
+		_, err := socket.Write(append(encodeRequest(0, command, 0, requestBytes), make([]byte, sentPayloadBytes)...))
 		nbdtest.RequireSuccess(t, err)
 	}
 	nbdtest.WaitUntil(t, "each stalled request was admitted or waited", func() bool {
 		return int(f.GetPooledBytes()/int64(requestBytes))+f.GetWaiterCount() == clientCount
 	})
 	return f
+}
+
+func (f stalledClients) dialSocket(t *testing.T, network, exportName string) net.Conn {
+	socket, err := net.Dial(network, f.Address)
+	nbdtest.RequireSuccess(t, err)
+	t.Cleanup(func() { _ = socket.Close() })
+	_, err = socket.Write(encodeFields(uint32(3), encodeOption(1, exportName)))
+	nbdtest.RequireSuccess(t, err)
+	_, err = io.ReadFull(socket, make([]byte, 18+10))
+	nbdtest.RequireSuccess(t, err)
+	return socket
 }
 
 func (f stalledClients) addVolume(name string) *nbdtest.Volume {
@@ -110,6 +128,34 @@ func TestRequestProceedsBesideStalledClientsOfItsNode(t *testing.T) {
 				checkPipelinedRequests(t, client)
 			})
 		}
+	}
+}
+
+// QEMU reads no reply before it has sent the whole payload. The stalled clients have sent a part of theirs.
+func TestWriteOfClientThatReadsNothingProceedsBesideStalledWriters(t *testing.T) {
+	for network, address := range map[string]string{"unix": "@" + rand.Text(), "tcp": "127.0.0.1:0"} {
+		t.Run(network, func(t *testing.T) {
+			t.Parallel()
+			listener, err := net.Listen(network, address)
+			nbdtest.RequireSuccess(t, err)
+			f := startClientsWithPayload(t, listener, 1, stalledRequestBytes, 96<<10)
+			f.addVolume("healthy")
+			socket, expected := f.dialSocket(t, network, "healthy"), generateBytes(stalledRequestBytes)
+			nbdtest.RequireSuccess(t, socket.SetDeadline(time.Now().Add(30*time.Second)))
+			const replyBytes = 16
+			replies := make([]byte, 2*replyBytes+stalledRequestBytes)
+			_, err = socket.Write(append(encodeRequest(0, 1, 0, stalledRequestBytes), expected...))
+			nbdtest.RequireSuccess(t, err)
+			_, err = io.ReadFull(socket, replies[:replyBytes])
+			nbdtest.RequireSuccess(t, err)
+			_, err = socket.Write(encodeRequest(0, 0, 0, stalledRequestBytes))
+			nbdtest.RequireSuccess(t, err)
+			_, err = io.ReadFull(socket, replies[replyBytes:])
+			nbdtest.RequireSuccess(t, err)
+			if !bytes.Equal(replies[:replyBytes], replies[replyBytes:2*replyBytes]) || !bytes.Equal(replies[2*replyBytes:], expected) {
+				t.Errorf("the read differs from the write, and the reply headers are %x", replies[:2*replyBytes])
+			}
+		})
 	}
 }
 
@@ -169,4 +215,17 @@ func TestRequestProceedsBesideStalledRemoteProcesses(t *testing.T) {
 		cancel()
 	}
 	knownissue.ExpectFailure(t, "Hundreds of stopped remote clients delay a host's large requests", err, "deadline exceeded")
+}
+
+func TestWriteOfClientThatReadsNothingProceedsWithoutInputMemory(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("unix", "@"+rand.Text())
+	nbdtest.RequireSuccess(t, err)
+	f := startStalledClients(t, listener, 1, stalledRequestBytes)
+	f.ExhaustInputCapacity()
+	f.addVolume("healthy")
+	socket := f.dialSocket(t, "unix", "healthy")
+	nbdtest.RequireSuccess(t, socket.SetDeadline(time.Now().Add(3*time.Second)))
+	_, err = socket.Write(append(encodeRequest(0, 1, 0, stalledRequestBytes), make([]byte, stalledRequestBytes)...))
+	knownissue.ExpectFailure(t, "Stopped writers that fill a host's socket memory delay QEMU's large writes", err, "i/o timeout")
 }

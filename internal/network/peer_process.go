@@ -31,7 +31,9 @@ type socketDescription struct {
 	ID          socketID
 	_           [4]byte
 	UnreadBytes uint32
-	_           [8]byte
+	// UnacknowledgedBytes includes the output that is not sent yet.
+	UnacknowledgedBytes uint32
+	_                   [4]byte
 	// Inode is 0 if no process has the socket open.
 	Inode uint32
 }
@@ -61,6 +63,20 @@ func HasPeerReadOutput(connection net.Conn) bool {
 	}
 	peer, isFound := findPeerSocket(connection)
 	return !isFound || peer.UnreadBytes == 0
+}
+
+// CountPendingInput returns an upper bound of the input that the peer's process has written, and this one has
+// not read. For a peer in another network namespace, isLocal is false and the bound is unknown.
+func CountPendingInput(connection net.Conn) (byteCount int, isLocal bool) {
+	if connection.LocalAddr().Network() != "unix" {
+		peer, isFound := findPeerSocket(connection)
+		if !isFound {
+			return 0, false
+		}
+		byteCount = int(peer.UnacknowledgedBytes)
+	}
+	unreadBytes, err := CountUnreadBytes(connection) // In this order, a segment in transit is not missed.
+	return byteCount + unreadBytes, err == nil
 }
 
 // findPeerSocket looks up the other end of a TCP connection with sock_diag(7).

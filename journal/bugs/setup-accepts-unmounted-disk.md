@@ -11,3 +11,8 @@
 **Cost.** A `cluster.yaml` with that key needs this release's binary. Existing files are unchanged, so they keep the gap until the key is added.
 
 **Test.** `TestUnmountedMountPointIsRefused`.
+
+## A symbolic link passed the check
+
+An independent test of the fix set `mount_point` to a link whose target was an unmounted directory on another filesystem. `setup` compared the target with the link's parent, and accepted it.
+It now resolves the link first, at no cost. `TestSymbolicLinkToUnmountedDirectoryIsRefused` failed without that.

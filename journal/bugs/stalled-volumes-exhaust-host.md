@@ -61,7 +61,25 @@ no release had given a small request the overdraft, and an unused overdraft did 
 `SIOCOUTQ` shows the read on a Unix socket, and `sock_diag` on a local TCP connection. For another network namespace only the acknowledgement is visible, which
 excludes a frozen machine but not a stopped process. That case stays open: `TestRequestProceedsBesideStalledRemoteProcesses`.
 
-**Cost.** Only requests that wait for memory pay. A connection is not read until its probed read is answered. A local client that reads nothing
-while it sends a large write does not get the reserve. A client that stalls after its probe still holds the reserve for 30 s.
+**Cost.** Only requests that wait for memory pay. A connection is not read until its probed read is answered. A client that stalls after its probe still holds the reserve for 30 s.
 
 **Tests.** `TestRequestProceedsBesideStalledClientsOfItsNode` and `TestSmallRequestProceedsBesideStalledClientsOfItsNode`.
+
+## QEMU's large writes then lost the reserve
+
+**Found by** an independent test of that fix. Beside a paused region, QEMU's write of 32 MiB to a healthy one took over 9 s, and 0.7 s with 77829a80. Beside 50 stalled clients, its 1 MiB took 28 s.
+
+**Cause.** QEMU reads a reply only after it has sent the whole request, and a payload above the socket's buffer cannot be sent before its admission. The fix had taken that for a rare kind of client.
+
+| Option | Outcome |
+|---|---|
+| Probe no writer | Stalled writers take the reserve again. Not built |
+| Accept any payload in the socket | A stopped client has left some there. Not built |
+| Count what the client has written to both sockets, read that much, and wait for one more byte | Chosen (`payloadProbe`). It needs no timeout |
+
+The two writes now took 1.1 s and 0.7 s, and the read beside 400 stalled clients 0.02 s, in one run each.
+
+**Cost.** A probed write holds what the sockets held, charged to its node's share of the socket memory until its admission. With Linux's defaults that is about 200 KiB on a Unix socket, and several MiB on TCP.
+The input of closed clients uses the same share. If stopped writers have filled it, QEMU waits as before. That case stays open: `TestWriteOfClientThatReadsNothingProceedsWithoutInputMemory`.
+
+**Test.** `TestWriteOfClientThatReadsNothingProceedsBesideStalledWriters` timed out without the fix, on both kinds of socket.

@@ -3760,8 +3760,16 @@
   test: TestRequestProceedsBesideStalledClientsOfItsNode
   edits:
     - file: internal/nbd/server_request.go
-      old: " && c.probeClient(ctx, granted, request)"
+      old: " && d.probeClient(ctx, granted, request)"
       new: ""
+- name: reserve-ignores-payload-progress
+  rule: A running client gets the reserve for a write although it reads nothing meanwhile
+  package: ./internal/nbd
+  test: TestWriteOfClientThatReadsNothingProceedsBesideStalledWriters
+  edits:
+    - file: internal/nbd/server_request_reserve.go
+      old: "return end > p.initialBytes"
+      new: "return false"
 - name: reply-interrupts-probed-read
   rule: No reply lies between the first byte and the rest of another
   package: ./internal/nbd
