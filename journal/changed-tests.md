@@ -617,4 +617,4 @@ A model that wrote none of the changes compared every changed or deleted test, m
 | `checkMinFullCopyCount` allows an unknown count for 2 s | The lower bound must hold in every listing |
 | `TestRecoveryIsBoundedAfterAnOutageOfTheStandbysRegion` | It now asserts the bound. The case that remains is a new expected failure |
 
-Of 26 mutations that name these tests or their neighbours, three survive the named test, and did so at b501b836 too: `owner-releases-reference-copy`, `region-ignores-returning-standby` and `region-ignores-unreached-former-standby`. The whole package was not run against them.
+The review ends at cc144191, whose later changes only add cases. Of 26 mutations that name these tests or their neighbours, three survive the named test, and did so at b501b836 too: `owner-releases-reference-copy`, `region-ignores-returning-standby` and `region-ignores-unreached-former-standby`. The whole package was not run against them.
