@@ -96,6 +96,11 @@ func (c *Coordinator) recordVolatileSeals(task *eventloop.Task, recoveries []*re
 	}
 }
 
+// mayIgnoreVolatileSeal reports whether the starting process of n would grant leases despite a seal that its disk may lack.
+func (n *node) mayIgnoreVolatileSeal() bool {
+	return n.record.VolatileSealIncarnation != 0 && !n.status.ObservesVolatileSeals
+}
+
 // guardVolatileSeals returns the conditions that no node has been registered again since it answered from memory.
 func (c *Coordinator) guardVolatileSeals(r *recovery) (guard quorum.Transaction, err error) {
 	for _, replica := range r.listSealedReplicas() {
@@ -115,12 +120,11 @@ func (c *Coordinator) guardVolatileSeals(r *recovery) (guard quorum.Transaction,
 }
 
 // canRestartWithoutFollowers reports whether r gives the next epoch to the process that has served this one.
-// Its disk cannot have been restored, so its seal suffices. But a forced rebuild may have missed a later epoch,
-// which only a follower would reveal.
+// Its disk cannot have been restored, so its seal suffices. But a rebuild may have missed a later epoch,
+// which only a follower would reveal. Even one that has not served yet can begin to.
 func (c *Coordinator) canRestartWithoutFollowers(r *recovery) bool {
 	owner := c.findStore(r.record.Owner)
-	return r.cause == causeRestart && owner != nil && owner.record.Incarnation == r.record.GetEpochIncarnation() &&
-		(r.record.MinNextEpoch == 0 || c.cluster.GetIsRebuildComplete())
+	return r.cause == causeRestart && owner != nil && owner.record.Incarnation == r.record.GetEpochIncarnation() && r.record.MinNextEpoch == 0
 }
 
 func listRemoteNodes(record *wire.GroupRecord) (names []string) {

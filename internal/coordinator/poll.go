@@ -35,8 +35,10 @@ const (
 
 // pollState is the conversation with one node. Each call delivers the records that changed, and returns the node's status.
 type pollState struct {
-	isPolling       bool
-	firstAssignment firstAssignment
+	// refusedProcessID is the last process whose refused registration was logged.
+	refusedProcessID uint64
+	isPolling        bool
+	firstAssignment  firstAssignment
 	// wasPolled is true once the first call has been answered or has failed.
 	wasPolled bool
 	wakeup    eventloop.Signal

@@ -116,7 +116,7 @@ func (c *Coordinator) RebuildQuorum(task *eventloop.Task, request *epochvolv1.Re
 	}
 	next := proto.CloneOf(cluster)
 	next.QuorumId, next.RebuildRequestId, next.IsRebuilding = c.generateID(), request.RequestId, false
-	next.QuorumGeneration, next.IsRebuildComplete = plan.QuorumGeneration, len(plan.Obstacles) == 0
+	next.QuorumGeneration = plan.QuorumGeneration
 	if err := c.commitRebuild(task, clusterRevision, plan.ListValues(), next); err != nil {
 		return nil, createError(connect.CodeUnavailable, "write the rebuilt records: %w", err)
 	}

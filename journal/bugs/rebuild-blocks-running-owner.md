@@ -6,13 +6,14 @@
 
 **Cause.** Every recovery required the seal of one remote follower. 91abe14 kept a follower in east, and so met that rule by chance.
 
-**Why the recovery is safe.** Beside the owner's own seal, a follower's serves two purposes.
+**A fix that was undone.** 1973bc2d let the seal of the process that had served the epoch suffice after an unforced rebuild. Its argument was that each epoch which has served is stored in two regions, so two whole regions reveal it.
 
-1. It can show that a restarted owner's disk was restored. The process that has served the epoch has not restarted, and its answer carries its incarnation.
-2. It can reveal a later epoch that the rebuild has missed. Each epoch that has served is stored in two regions, so a rebuild that has read two whole regions has missed none. The cluster's record now says whether it has.
+An independent test of that fix got **two owners that both acknowledged writes**, in 4 of 4 runs. A failover had committed an epoch that only the absent region stored. It had not served yet, and began to when that region returned: a lease is granted to a process, whatever records the grantor has.
 
-**Fix.** If both hold, the owner's seal suffices for an epoch on the same process (`canRestartWithoutFollowers`). The reconciler then gives it a follower in the returned region. A restarted owner still waits for a follower, and so does any owner after a forced rebuild. `blocked_reason` names the followers.
+**Now.** After any rebuild, a recovery needs a follower's seal again. The command names each volume that waits, and the nodes that end the wait. The two rebuilds, with and without that epoch, get the same answers from the two regions, so no rule of the controller alone can serve the volume.
 
-**Cost.** None.
+**Left to try.** A node of a rebuilt quorum could refuse leases to a process with an earlier quorum's records, and the recovery could wait until two regions do and their leases have expired. By reading, that would also close a gap that 77829a80 has: a witness that seals, and crashes before it stores the new record, still grants such a lease.
 
-**Tests.** `test/simulation/rebuild_absent_followers_test.go`.
+**Cost.** The wait, as in 77829a80.
+
+**Tests.** `test/simulation/rebuild_absent_followers_test.go` has the expected failure, and `TestRunningOwnerWaitsForAFollowerAfterRebuild`.

@@ -5711,13 +5711,20 @@
     - file: internal/coordinator/fork.go
       old: " || replica.IsVolatile && replica.getEnd() > choice.fork"
       new: ""
-- name: restart-without-followers-after-forced-rebuild
-  rule: After a forced rebuild, a running owner needs the seal of a follower
-  test: TestRunningOwnerWaitsForAFollowerAfterForcedRebuild
+- name: restart-without-followers-after-rebuild
+  rule: After a rebuild, a running owner needs the seal of a follower
+  test: TestRunningOwnerWaitsForAFollowerAfterRebuild
   edits:
     - file: internal/coordinator/fencing_followers.go
-      old: "c.cluster.GetIsRebuildComplete())"
-      new: "true)"
+      old: " && r.record.MinNextEpoch == 0"
+      new: ""
+- name: earlier-release-after-volatile-seal
+  rule: A node that has answered a seal from memory is not registered as 77829a80
+  test: TestEarlierReleaseIsNotRegisteredAfterAVolatileSeal
+  edits:
+    - file: internal/coordinator/registration.go
+      old: "if n.mayIgnoreVolatileSeal() {"
+      new: "if false {"
 - name: absent-standby-blocks-mirror
   rule: An absent standby is suspended while the mirror is complete
   test: TestProvenTakeoverIsTimely

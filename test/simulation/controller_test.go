@@ -296,6 +296,9 @@ func (t *term) callNode(record *wire.NodeRecord, request *wire.NodeRequest, time
 			i.engine.HandleRequest(received, func(response *wire.NodeResponse) {
 				if !i.isDead {
 					i.inspectCall(t, received, response)
+					if s.network.editResponse != nil {
+						s.network.editResponse(n, response)
+					}
 					s.sendCallPacket(n.host, t.host, func() { finish(response, nil) })
 				}
 			})

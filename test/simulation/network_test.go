@@ -26,6 +26,7 @@ type networkState struct {
 	// A scenario may set these, to hold back single sessions and to lose single calls.
 	isSessionBlocked func(from *endpoint) bool
 	isCallLost       func(to *node, request *wire.NodeRequest) bool
+	editResponse     func(from *node, response *wire.NodeResponse)
 	// areTailOffersLost applies while isSessionBlocked is set.
 	areTailOffersLost bool
 	// assignmentTime is added to the transfer of each complete assignment, and to its call's timeout.

@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/coordinator"
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // loseQuorumAndFollowers loses east, so that both remote followers of the owner in north are in west.
@@ -24,7 +26,25 @@ func TestRebuildFromTwoRegionsServesVolumeWhoseFollowersAreInTheThird(t *testing
 	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
 		c.loseQuorumAndFollowers()
 		c.rebuildQuorum(c.task)
-		c.requireSuccess(c.checkWritableWithin(promisedRecoveryTime))
+		knownissue.ExpectFailure(t, "A rebuild blocks a volume whose remote followers are both in the absent region",
+			c.checkWritableWithin(promisedRecoveryTime), `not served.*west-\d.*cannot be sealed`)
+	})
+}
+
+// The absent region may store a later epoch, which can begin to serve when it returns.
+func TestRunningOwnerWaitsForAFollowerAfterRebuild(t *testing.T) {
+	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
+		c.loseQuorumAndFollowers()
+		var response *epochvolv1.RebuildQuorumResponse
+		c.requireEpochUnchanged(func() {
+			c.waitUntil(c.task, recoveryTimeout, func() (err error) {
+				response, err = callAdmin(c.simulation, c.task, (*coordinator.Coordinator).RebuildQuorum, &epochvolv1.RebuildQuorumRequest{RequestId: 1})
+				return err
+			})
+		})
+		if !strings.Contains(strings.Join(response.Warnings, "\n"), "volume first waits until node west-") {
+			c.reportFailure("the warnings are %q, expected the node that the volume waits for", response.Warnings)
+		}
 	})
 }
 

@@ -50,13 +50,34 @@ func NewPlan(cluster *wire.ClusterRecord, nodes []*wire.NodeRecord, dumps []Dump
 	for _, name := range unknownNodes {
 		warnings = append(warnings, fmt.Sprintf("node %s is not in the configuration, so its records were not read", name))
 	}
-	plan.Warnings = slices.Concat(warnings, plan.Warnings)
+	plan.Warnings = slices.Concat(warnings, plan.Warnings, plan.listWaitingGroups(dumps))
 	plan.Obstacles = listObstacles(cluster, members, dumps, unknownNodes)
 	plan.QuorumGeneration = cluster.QuorumGeneration + 1
 	for _, dump := range dumps {
 		plan.QuorumGeneration = max(plan.QuorumGeneration, dump.Node.QuorumGeneration+1)
 	}
 	return plan
+}
+
+// listWaitingGroups returns a warning for each group whose recovery needs a node that has not answered.
+func (p *Plan) listWaitingGroups(dumps []Dump) (warnings []string) {
+	hasAnswered := map[string]bool{}
+	for _, dump := range dumps {
+		hasAnswered[dump.Node.NodeName] = true
+	}
+	for _, g := range p.groups {
+		var names []string
+		for _, follower := range g.record.Followers {
+			if follower.Member.Region != g.record.Owner.Region && follower.State == wire.FollowerState_FOLLOWER_STATE_COUNTED {
+				names = append(names, follower.Member.Node)
+			}
+		}
+		if len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool { return hasAnswered[name] }) {
+			warnings = append(warnings, fmt.Sprintf("volume %s waits until node %s answers, or for `epochvol volume promote --force`",
+				g.record.Volumes[0].Name, strings.Join(names, " or ")))
+		}
+	}
+	return warnings
 }
 
 // listObstacles relies on every epoch that has served being stored in two regions. So it suffices
