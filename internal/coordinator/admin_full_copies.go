@@ -70,11 +70,13 @@ func (g *group) hasFullCopy(r *replicaset.Replica, status *wire.GroupStatus, n *
 	}
 	// The replica may have received the writes that have raised the floor since its report. A running
 	// owner would have reported that, unless its epoch has just begun and it has not heard r.
-	if r.Progress.IsCurrent {
+	// A status describes a mirror only under the same version of the record.
+	isDescribed := status != nil && (r.Role != replicaset.Mirror || status.Version == g.record.Version)
+	if isDescribed && r.Progress.IsCurrent {
 		return false, true
 	}
 	raiseTime := g.epochTime
-	if status == nil {
+	if !isDescribed {
 		raiseTime = max(raiseTime, g.floorRaiseTime)
 	}
 	return false, !isDetached || n.groupRequestTime >= raiseTime

@@ -63,7 +63,7 @@ func (g *group) canDiscard(kind discardKind) bool {
 	default:
 		standby := record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember()
 		isWitness := g.membership != nil && !g.holdsRemoteCopy() // A retired one cannot tell the owner.
-		return isWitness && !g.getRelayProgress().GetIsWitnessAwaited() && !e.isStoreLost(standby)
+		return isWitness && !g.getRelayProgress().GetIsWitnessAwaited() && e.hasLeaseFromStore(standby)
 	}
 }
 
@@ -110,6 +110,13 @@ func (e *Engine) isStoreHeard(member *wire.Member) bool {
 	p := e.getPeer(member.Node)
 	return !e.isStoreLost(member) && p.storeID == member.StoreId &&
 		p.isHeardWithin(contactTimeout+p.minRoundTrip, e.getTime())
+}
+
+// hasLeaseFromStore reports whether the registered store of member, which may be nil, has answered a
+// request of the last LeaseDuration. Unlike a heartbeat, a delayed grant cannot pass for a recent one.
+func (e *Engine) hasLeaseFromStore(member *wire.Member) bool {
+	p := e.peers[member.GetNode()]
+	return p != nil && !e.isStoreLost(member) && p.leaseStoreID == member.StoreId && e.getTime() < p.leaseExpiry
 }
 
 func (p *peer) isHeardWithin(duration, now time.Duration) bool {

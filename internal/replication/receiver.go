@@ -163,7 +163,8 @@ func (r *receiver) applyCommand(command *wire.StreamCommand) {
 	case command.ReleaseThrough != 0:
 		released := &wire.SequenceRange{Start: command.ReleaseAfter, End: command.ReleaseThrough}
 		isRedundant := g.end <= store.Sequence(released.End) && containsRanges(released, transfer.EncodeRanges(g.getRanges()))
-		if isRedundant && g.canDiscard(discardReleasedLog) {
+		isExpired := command.ReleaseExpiryNanoseconds != nil && int64(r.engine.getTime()) >= *command.ReleaseExpiryNanoseconds
+		if isRedundant && !isExpired && g.canDiscard(discardReleasedLog) {
 			g.discardData()
 		}
 		g.scheduleConfirmation()

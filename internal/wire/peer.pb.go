@@ -1465,6 +1465,9 @@ type StreamCommand struct {
 	ReleaseThrough uint64 `protobuf:"varint,4,opt,name=release_through,json=releaseThrough,proto3" json:"release_through,omitempty"`
 	// It is 0 unless the witness is in the standby's region, which needs format version 4.
 	ReleaseAfter uint64 `protobuf:"varint,7,opt,name=release_after,json=releaseAfter,proto3" json:"release_after,omitempty"`
+	// When the owner's lease from the standby expires, on the witness's monotonic clock. The witness
+	// ignores a release that arrives later. An owner of 77829a80 omits it.
+	ReleaseExpiryNanoseconds *int64 `protobuf:"varint,8,opt,name=release_expiry_nanoseconds,json=releaseExpiryNanoseconds,proto3,oneof" json:"release_expiry_nanoseconds,omitempty"`
 	// Keep the state at this sequence for a digest.
 	PinSequence *uint64 `protobuf:"varint,5,opt,name=pin_sequence,json=pinSequence,proto3,oneof" json:"pin_sequence,omitempty"`
 	// The standby's digest differed: it discards its replica and is backfilled.
@@ -1543,6 +1546,13 @@ func (x *StreamCommand) GetReleaseThrough() uint64 {
 func (x *StreamCommand) GetReleaseAfter() uint64 {
 	if x != nil {
 		return x.ReleaseAfter
+	}
+	return 0
+}
+
+func (x *StreamCommand) GetReleaseExpiryNanoseconds() int64 {
+	if x != nil && x.ReleaseExpiryNanoseconds != nil {
+		return *x.ReleaseExpiryNanoseconds
 	}
 	return 0
 }
@@ -3136,20 +3146,22 @@ const file_peer_proto_rawDesc = "" +
 	"\x0foverdue_through\x18\x14 \x01(\x04R\x0eoverdueThrough\x12!\n" +
 	"\tconfirmed\x18Z \x01(\x04H\x00R\tconfirmed\x88\x01\x01B\f\n" +
 	"\n" +
-	"_confirmed\"\xf0\x04\n" +
+	"_confirmed\"\xd2\x05\n" +
 	"\rStreamCommand\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
 	"\x05start\x18\x03 \x01(\v2\x1a.epochvol.wire.StreamStartR\x05start\x12'\n" +
 	"\x0frelease_through\x18\x04 \x01(\x04R\x0ereleaseThrough\x12#\n" +
-	"\rrelease_after\x18\a \x01(\x04R\freleaseAfter\x12&\n" +
-	"\fpin_sequence\x18\x05 \x01(\x04H\x00R\vpinSequence\x88\x01\x01\x12\x19\n" +
+	"\rrelease_after\x18\a \x01(\x04R\freleaseAfter\x12A\n" +
+	"\x1arelease_expiry_nanoseconds\x18\b \x01(\x03H\x00R\x18releaseExpiryNanoseconds\x88\x01\x01\x12&\n" +
+	"\fpin_sequence\x18\x05 \x01(\x04H\x01R\vpinSequence\x88\x01\x01\x12\x19\n" +
 	"\bis_reset\x18\x06 \x01(\bR\aisReset\x122\n" +
 	"\x06record\x18\x14 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12C\n" +
 	"\x0eskipped_prefix\x18\xaa\x01 \x01(\v2\x1b.epochvol.wire.RecordPrefixR\rskippedPrefix\x12J\n" +
 	"\x10witness_backfill\x18\x8e\x02 \x01(\v2\x1e.epochvol.wire.WitnessBackfillR\x0fwitnessBackfill\x12G\n" +
 	"\x0fcomplete_copies\x18\xf2\x02 \x01(\v2\x1d.epochvol.wire.CompleteCopiesR\x0ecompleteCopies\x124\n" +
-	"\x13is_standby_complete\x18\xd6\x03 \x01(\bH\x01R\x11isStandbyComplete\x88\x01\x01B\x0f\n" +
+	"\x13is_standby_complete\x18\xd6\x03 \x01(\bH\x02R\x11isStandbyComplete\x88\x01\x01B\x1d\n" +
+	"\x1b_release_expiry_nanosecondsB\x0f\n" +
 	"\r_pin_sequenceB\x16\n" +
 	"\x14_is_standby_complete\"Z\n" +
 	"\x0eCompleteCopies\x12%\n" +
