@@ -114,6 +114,10 @@ func (c *Coordinator) updateGroupSettings(request *epochvolv1.UpdateVolumeReques
 	}
 	if request.LocalCopies != 0 && request.LocalCopies != next.CountLocalCopies() {
 		next.LocalCopies = request.LocalCopies
+		// Without holds_copy, this record would free the mirror's former copy. The reconciler does that with proof.
+		if mirror := next.FindCountedFollower(wire.Role_ROLE_MIRROR); mirror != nil && !next.NeedsMirrorCopy() {
+			mirror.HoldsCopy = true
+		}
 	}
 	if err := c.setRemoteCopies(next, request.RemoteCopies); err != nil {
 		return err

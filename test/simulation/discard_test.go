@@ -329,3 +329,26 @@ func (s *simulation) restartFullNode(task *eventloop.Task, g *groupModel) {
 	full.killProcess()
 	s.beginOutage(full, s.chooseDuration(0, 3*time.Second))
 }
+
+// A mirror without holds_copy keeps its former copy for as long as the group has two local copies.
+func TestUpdateToOneLocalCopyKeepsAFormerCopyUntilTheOwnerReports(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		mirror := c.waitUntilMirrorComplete()
+		c.tasks.SpawnTask(func(task *eventloop.Task) {
+			_, _ = callAdmin(c.simulation, task, (*coordinator.Coordinator).DrainNode, &epochvolv1.DrainNodeRequest{Name: mirror.name})
+		})
+		c.waitUntilTrue("the mirror gets only the log", func() bool { return !c.group.record.FindFollower(mirror.name).GetHoldsCopy() })
+		c.stopNode(c.owner)
+		c.stopNode(c.standby)
+		c.task.SleepFor(2 * maxProofAge)
+		c.tasks.SpawnTask(func(task *eventloop.Task) {
+			request := &epochvolv1.UpdateVolumeRequest{RequestId: 1, Name: "first", LocalCopies: 1}
+			_, _ = callAdmin(c.simulation, task, (*coordinator.Coordinator).UpdateVolume, request)
+		})
+		c.waitUntilTrue("the group has one local copy", func() bool { return !c.group.record.NeedsMirrorCopy() })
+		c.task.SleepFor(maxProofAge)
+		c.requireCopy(mirror)
+		c.endAllFaults()
+		c.waitUntilTrue("the copy is freed", func() bool { return getReplicaEnd(mirror.instance.getReplica(c.group).ReplicaState) == 0 })
+	})
+}
