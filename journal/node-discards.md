@@ -9,8 +9,8 @@
 | Eviction of a mirror's copy, and the cut of one with 64 ranges | `discardMirrorCopy` | The copy is in the owner's region. The epoch's process is heard, on its registered store, and awaits no block from this node |
 | Eviction of a rebuilt standby | `discardRebuiltCopy` | The same of the owner, and no other remote store is lost |
 | Unpinning the ranges of a standby or a permanent witness | `discardRangeStates` | The owner has just answered that responsive remote followers hold the holes. A witness must also hear a complete standby |
-| Release of a witness | `discardReleasedLog` | The owner's command names a range of the standby that has all of it |
-| A witness drops what it has relayed | `discardRelayedLog` | The standby has reported it under the present record, and its store is registered |
+| Release of a witness | `discardReleasedLog` | The owner's command names a range of the standby that has all of it, and [has not expired](bugs/witness-discards-on-delayed-proof.md) |
+| A witness drops what it has relayed | `discardRelayedLog` | The standby has reported it under the present record, and the witness has a lease from its registered store |
 | Reset after a different digest | `discardDivergentCopy` | The comparison with the owner. Refusing it would keep wrong data as a copy |
 | A record without this node or without `holds_copy`, a cut to a fork, an abandoned fetch | | The controller's commit |
 

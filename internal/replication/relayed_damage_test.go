@@ -24,7 +24,7 @@ func startRelayFollower(t *testing.T, role, otherRole wire.Role) *testMirror {
 func TestWitnessKeepsRelayedRangesThatARepairAwaits(t *testing.T) {
 	standby := startRelayFollower(t, wire.Role_ROLE_STANDBY, wire.Role_ROLE_WITNESS)
 	witness := startRelayFollower(t, wire.Role_ROLE_WITNESS, wire.Role_ROLE_STANDBY)
-	witness.engine.getPeer("other").leaseExpiry = witness.engine.getTime() + LeaseDuration
+	witness.engine.getPeer("standby").leaseExpiry = witness.engine.getTime() + LeaseDuration
 	for _, extents := range [][]*wire.DamagedExtent{{{FirstVolume: 1, LastVolume: 1, Through: 1}}, nil} {
 		standby.metadata.DamagedExtents = extents
 		witness.witnessRelay.progress = standby.acceptGroupOffer(standby.engine.getPeer("other"), witness.createOffer(0))

@@ -60,6 +60,27 @@
     - file: internal/replication/witness_release.go
       old: "ReleaseThrough: held.End"
       new: "ReleaseThrough: uint64(witness.end)"
+- name: release-never-expires
+  rule: A witness ignores a release that arrives after the standby's lease has expired
+  test: TestWitnessIgnoresADelayedRelease
+  edits:
+    - file: internal/replication/receiver.go
+      old: "isRedundant && !isExpired &&"
+      new: "isRedundant && (isExpired || !isExpired) &&"
+- name: relayed-log-dropped-without-lease
+  rule: A witness drops relayed ranges only under a lease from the standby
+  test: TestWitnessKeepsRelayedRangesAfterADelayedHeartbeat
+  edits:
+    - file: internal/replication/discard.go
+      old: "e.hasLeaseFromStore(standby)"
+      new: "!e.isStoreLost(standby)"
+- name: update-frees-former-mirror-copy
+  rule: An update to one local copy frees no mirror's copy before the owner has reported
+  test: TestUpdateToOneLocalCopyKeepsAFormerCopyUntilTheOwnerReports
+  edits:
+    - file: internal/coordinator/admin_update.go
+      old: "mirror.HoldsCopy = true"
+      new: "_ = mirror"
 - name: retire-while-counted
   rule: The owner has stopped counting a follower before the record retires it
   test: TestSeeds
