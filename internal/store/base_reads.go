@@ -205,6 +205,10 @@ func (s *Store) EstimateBaseVolumeBytes(group GroupID) (volumeBytes map[VolumeID
 		for _, layer := range view.applied.baseLayers {
 			summary, volume := layer.tree.GetSummary(), layer.tree.Volume
 			blockCount := summary.DataCount - min(summary.DataCount, summary.ShadowedCount)
+			own := view.applied.findTree(volume)
+			if own != nil && layer.tree.GetPartialPin() > 0 && s.getReleasedPin(layer).IsTreeDetached {
+				blockCount += own.GetSummary().DataCount // The layer has freed those blocks.
+			}
 			volumeBytes[volume] = max(volumeBytes[volume], blockCount*BlockSizeBytes)
 		}
 		return nil

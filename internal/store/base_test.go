@@ -94,6 +94,14 @@ func (h *baseHistory) copyBaseChunk(group GroupID, r *baseModelReplica) {
 	if !h.store.HasBase(group) {
 		return
 	}
+	for cursor, isDone := r.cursor, h.random.IntN(2) == 0; !isDone; {
+		var err error
+		cursor, isDone, err = h.store.FreeOverwrittenBase(group, cursor)
+		requireNoError(h, err)
+		if h.random.IntN(8) == 0 {
+			return
+		}
+	}
 	versions, next, isDone, err := h.store.ScanVersions(group, Range{End: BaseSequence}, r.cursor, 8*BlockSizeBytes)
 	requireNoError(h, err)
 	h.store.InsertVersions(group, versions)

@@ -1364,7 +1364,7 @@
   test: TestBasesMatchModel
   edits:
     - file: internal/store/index/partial_pin.go
-      old: " || version.Block >= partial.endBlock"
+      old: " || !partial.containsBlock(version.Block)"
       new: ""
 - name: base-frees-shared-pin
   rule: A base frees no data that another base needs
@@ -1382,6 +1382,29 @@
     - file: internal/store/base_release.go
       old: "!slices.Contains(holder.computeRetentionPins(), layer.sequence)"
       new: "holder != nil"
+- name: base-frees-newest-version
+  rule: A base frees the newest version of a block only in a detached tree
+  package: ./internal/store
+  test: TestBasesMatchModel
+  edits:
+    - file: internal/store/index/partial_pin.go
+      old: "index == 0 && !partial.IsTreeDetached || "
+      new: ""
+- name: base-frees-block-of-clone-snapshot
+  rule: A base keeps an overwritten block that a snapshot of the clone needs
+  package: ./internal/store
+  test: TestBasesMatchModel
+  edits:
+    - file: internal/store/base_release.go
+      old: "min(index.FindNextPin(r.retentionPins, BaseSequence), r.ranges[0].End)"
+      new: "r.ranges[0].End"
+- name: fill-keeps-overwritten-base
+  rule: A fill without space frees the blocks that its clone has overwritten
+  test: TestFillEndsAlthoughSourceAndCloneAreOverwritten
+  edits:
+    - file: internal/store/base_release.go
+      old: "if isFound {"
+      new: "if isFound && false {"
 - name: fill-frees-nothing
   rule: A fill frees its source's replaced blocks as it advances
   test: TestFillEndsAlthoughItsSourceIsOverwritten

@@ -382,27 +382,70 @@ func TestFillWaitsForItsSpace(t *testing.T) {
 	})
 }
 
+// cloneLargeGroup writes a group of 38% of a node, and returns a clone whose fill would take 50 s.
+func (c *scenario) cloneLargeGroup() *groupModel {
+	c.backfillRate, c.faults.allowsFullDisk = 32<<10, true
+	c.restartWithCapacity(smallCapacityBytes)
+	c.task.SleepFor(2 * time.Second)
+	c.waitUntilRepaired()
+	volumes := c.useLargeGroup(38)
+	c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
+	c.task.SleepFor(5 * time.Second)
+	request := c.newCloneRequest("copy")
+	request.Clone.Source = "large"
+	return c.createClone(request)
+}
+
+// requireCompletedFill also deletes the clone.
+func (c *scenario) requireCompletedFill(clone *groupModel) {
+	c.task.SleepFor(2 * time.Minute)
+	c.requireSuccess(c.owner.instance.checkBaseReleased(clone))
+	c.requireSuccess(c.standby.instance.checkBaseReleased(clone))
+	c.requireUsable(clone)
+	for _, volume := range clone.record.Volumes {
+		c.deleteVolume(volume.Name)
+	}
+}
+
 func TestFillEndsAlthoughItsSourceIsOverwritten(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
-		c.backfillRate, c.faults.allowsFullDisk = 32<<10, true // The fill would take 50 s.
-		c.restartWithCapacity(smallCapacityBytes)
-		c.task.SleepFor(2 * time.Second)
-		c.waitUntilRepaired()
-		volumes := c.useLargeGroup(38)
-		c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
-		c.task.SleepFor(5 * time.Second)
-		request := c.newCloneRequest("copy")
-		request.Clone.Source = "large"
-		clone := c.createClone(request)
-		c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
-		c.task.SleepFor(2 * time.Minute)
-		c.requireSuccess(c.owner.instance.checkBaseReleased(clone))
-		c.requireSuccess(c.standby.instance.checkBaseReleased(clone))
-		c.requireUsable(clone)
-		for _, volume := range clone.record.Volumes {
-			c.deleteVolume(volume.Name)
-		}
+		clone := c.cloneLargeGroup()
+		c.applyToVolumes(c.group, nbd.CommandWrite, c.group.record.Volumes)
+		c.requireCompletedFill(clone)
 	})
+}
+
+func TestFillEndsAlthoughSourceAndCloneAreOverwritten(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		clone := c.cloneLargeGroup()
+		for index := range slices.Backward(clone.record.Volumes) {
+			c.applyToVolumes(c.group, nbd.CommandWrite, c.group.record.Volumes[index:index+1])
+			c.applyToVolumes(clone, nbd.CommandWrite, clone.record.Volumes[index:index+1])
+		}
+		c.requireCompletedFill(clone)
+	})
+}
+
+func TestFillEndsAlthoughItsSourceIsReplaced(t *testing.T) {
+	for _, overwritesClone := range []bool{false, true} {
+		t.Run(fmt.Sprintf("overwritesClone=%t", overwritesClone), func(t *testing.T) {
+			runScenario(t, 1, time.Minute, func(c *scenario) {
+				clone := c.cloneLargeGroup()
+				for _, volume := range slices.Clone(c.group.record.Volumes) {
+					c.deleteVolume(volume.Name)
+				}
+				c.group = c.createGroup(&epochvolv1.CreateVolumesRequest{
+					Group: "successor", Names: c.listVolumeNames("successor", 38),
+					Region: regionNames[east], StandbyRegion: regionNames[north],
+				})
+				c.applyToVolumes(c.group, nbd.CommandWrite, c.group.record.Volumes)
+				for index := len(clone.record.Volumes) - 1; index >= 0 && overwritesClone; index-- {
+					c.applyToVolumes(clone, nbd.CommandWrite, clone.record.Volumes[index:index+1])
+				}
+				c.requireCompletedFill(clone)
+			})
+		})
+	}
 }
 
 func TestFullWitnessesOfClonesStay(t *testing.T) {

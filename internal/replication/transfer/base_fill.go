@@ -30,6 +30,8 @@ type groupBaseFill struct {
 	retryTime time.Duration
 	// nextCountTime is the earliest time of another exact count. It is 0 until the fill has lacked space.
 	nextCountTime time.Duration
+	// nextFreeingTime is the earliest time of another freeOverwrittenBase.
+	nextFreeingTime time.Duration
 }
 
 // A count reads the base's whole index, so the next one waits countPauseFactor times as long.
@@ -37,6 +39,9 @@ const countPauseFactor = 20
 
 // A fill frees its source's replaced blocks after each 1/freeingIntervalDivisor of the usable space.
 const freeingIntervalDivisor = 256
+
+// It frees the blocks that the clone has overwritten while less than 1/lowSpaceDivisor of that is writable.
+const lowSpaceDivisor = 8
 
 // ResumeBaseFill follows the loading of the replica, and the attachment of a base.
 func (g *Group) ResumeBaseFill() {
@@ -95,6 +100,9 @@ func (g *Group) fillBase(task *eventloop.Task) error {
 	}
 	progress, class := metadata.BaseFill, min(g.replica.GetCopyClass(), capacity.ClassRemoteCopy)
 	if !progress.IsScanned {
+		if err := g.freeOverwrittenBase(task, progress, class); err != nil {
+			return err
+		}
 		reservation, err := g.reserveBaseSpace(task, progress, class)
 		if err != nil {
 			return err
@@ -107,6 +115,9 @@ func (g *Group) fillBase(task *eventloop.Task) error {
 				if err := g.freeCopiedBase(task, getHoleCursor(progress)); err != nil {
 					return nil, err
 				}
+			}
+			if err := g.freeOverwrittenBase(task, progress, class); err != nil {
+				return nil, err
 			}
 			return g.readBaseChunk(task, cursor, class)
 		}
@@ -138,6 +149,22 @@ func (g *Group) freeCopiedBase(task *eventloop.Task, cursor store.Cursor) (err e
 	for isDone := false; !isDone && err == nil; {
 		task.RunBlocking(func() { isDone, err = m.store.FreeCopiedBase(g.id) })
 	}
+	return m.node.CheckStoreError(err)
+}
+
+// freeOverwrittenBase frees the source's replaced blocks that the fill has not reached and will not copy.
+// It reads the rest of the base's index, so it pauses like a count.
+func (g *Group) freeOverwrittenBase(task *eventloop.Task, progress *wire.Hole, class capacity.Class) (err error) {
+	m, cursor := g.manager, getHoleCursor(progress)
+	startTime := m.getTime()
+	if startTime < g.baseFill.nextFreeingTime ||
+		m.options.Allocator.GetWritableBytes(class) >= m.store.GetUsableBytes()/lowSpaceDivisor {
+		return nil
+	}
+	for isDone := false; !isDone && err == nil; {
+		task.RunBlocking(func() { cursor, isDone, err = m.store.FreeOverwrittenBase(g.id, cursor) })
+	}
+	g.baseFill.nextFreeingTime = m.getTime() + countPauseFactor*(m.getTime()-startTime)
 	return m.node.CheckStoreError(err)
 }
 

@@ -207,7 +207,7 @@ func (e *editor) pruneVersions(versions []Version, kept sequenceRange) []Version
 			e.discardVersion(&extent[len(extent)-1])
 			extent = extent[:len(extent)-1]
 		}
-		if len(extent) == 1 && extent[0].HasData() {
+		if len(extent) == 1 && extent[0].HasData() && !e.partialPin.IsTreeDetached {
 			e.output = append(e.output, extent[0])
 			e.lastExtentIndex = len(e.output)
 		} else if len(extent) > 0 {

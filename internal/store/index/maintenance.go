@@ -164,7 +164,9 @@ func (x *Index) RunStep() (err error) {
 
 func (x *Index) selectSweptNodes(b *batch, t *Tree) (err error) {
 	kept := sequenceRange{t.retention.GetDroppedThrough(), MaxSequence}
-	filter := func(summary Summary) bool { return summary.ShadowedCount > 0 || kept.start > 0 }
+	filter := func(summary Summary) bool {
+		return summary.ShadowedCount > 0 || kept.start > 0 || t.partialPin.IsTreeDetached
+	}
 	template := merge{tree: t, kept: kept, includesLeaf: filter}
 	t.sweepBlock, err = x.selectNodes(b, template, t.sweepBlock, filter)
 	if 0 < t.sweepEndBlock && t.sweepEndBlock <= t.sweepBlock {
