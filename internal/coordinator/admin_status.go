@@ -71,12 +71,14 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 		response.Regions, response.Links = append(response.Regions, regions[r.name]), append(response.Links, c.describeLinks(r, now)...)
 	}
 	var firstBlocked *group
+	var dataBytes uint64
 	blockedReasons := map[string]string{} // By node.
 	unmirroredCount, ownerlessGroupCount := uint32(0), 0
 	unservedCount, maxLag, isLagKnown := uint32(0), time.Duration(0), len(c.groups) == 0
 	for _, g := range c.listGroups() {
 		record, status, volumeCount := g.record, c.getStatus(g, now), uint32(len(g.record.Volumes))
 		response.VolumeCount += volumeCount
+		dataBytes += g.status.GetLoad().GetDataBytes()
 		response.ProtectionCounts[protectionNames[c.getProtection(g, status)]] += volumeCount
 		if status != nil && !status.IsSealed {
 			maxLag, isLagKnown = max(maxLag, time.Duration(status.LagNanoseconds)), true
@@ -150,6 +152,7 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 	c.describeFullCopies(response, now)
 	c.describeMirrorCopies(response, now)
 	c.describeNodes(response, blockedReasons, now)
+	c.describeFailoverCapacity(response, dataBytes)
 	c.describeUsage(response, now)
 	c.describeGuarantee(response, now)
 	response.LagBreaches = listLagBreaches(c.nodeList)
@@ -224,7 +227,6 @@ func (c *Coordinator) getNodeState(n *node, now time.Duration) string {
 }
 
 func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, blockedReasons map[string]string, now time.Duration) {
-	var liveBytes uint64
 	for _, n := range c.nodeList {
 		state := c.getNodeState(n, now)
 		listCount, archiveReason := c.describeArchiveMoves(n)
@@ -245,7 +247,6 @@ func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, bloc
 			WitnessCount: uint32(n.roleCounts[wire.Role_ROLE_WITNESS]), MirrorCount: uint32(n.roleCounts[wire.Role_ROLE_MIRROR]),
 		})
 		response.LagBreachCount += n.status.GetLagBreachCount()
-		liveBytes += n.status.GetLiveBytes()
 		response.Warnings = append(response.Warnings, n.listHealthWarnings(now)...)
 		response.Warnings = append(response.Warnings, n.listIndexMemoryWarnings()...)
 		response.Warnings = append(response.Warnings, c.listUnlistedGroupWarnings(n)...)
@@ -260,7 +261,11 @@ func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, bloc
 				"may refuse writes while their standby is unreachable", n.record.Name))
 		}
 	}
-	// Each volume has two copies. With one region lost, each of the other two must hold one of every volume.
+}
+
+// describeFailoverCapacity warns of each region that cannot hold dataBytes, the sum of the owners' measurements.
+// With one region lost, each of the other two must hold a copy of every volume.
+func (c *Coordinator) describeFailoverCapacity(response *epochvolv1.GetStatusResponse, dataBytes uint64) {
 	for _, r := range c.regionList {
 		var capacityBytes uint64
 		for _, n := range r.nodes {
@@ -268,9 +273,9 @@ func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, bloc
 				capacityBytes += n.getCapacityBytes()
 			}
 		}
-		if capacity.CopyLimit.GetBytes(capacityBytes) < liveBytes/2 {
+		if capacity.CopyLimit.GetBytes(capacityBytes) < dataBytes {
 			response.Warnings = append(response.Warnings, fmt.Sprintf("region %s could not hold a failover: copies may take %d%% of its %s of capacity, and after the loss of another region "+
-				"it needs a copy of all %s of data", r.name, capacity.CopyLimit, humanize.IBytes(capacityBytes), humanize.IBytes(liveBytes/2)))
+				"it needs a copy of all %s of data", r.name, capacity.CopyLimit, humanize.IBytes(capacityBytes), humanize.IBytes(dataBytes)))
 		}
 	}
 }
