@@ -16,6 +16,7 @@ import (
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // prepareSlowFills writes the whole volume, and makes a node need 30 s for the copy of its clone.
@@ -382,16 +383,16 @@ func TestFillWaitsForItsSpace(t *testing.T) {
 	})
 }
 
-// cloneLargeGroup writes a group of 38% of a node, and returns a clone whose fill would take 50 s.
-func (c *scenario) cloneLargeGroup() *groupModel {
+// cloneLargeGroup writes a group of percent of a node, and clones it. A fill copies 1% in about 1.3 s.
+func (c *scenario) cloneLargeGroup(percent uint64, names ...string) *groupModel {
 	c.backfillRate, c.faults.allowsFullDisk = 32<<10, true
 	c.restartWithCapacity(smallCapacityBytes)
 	c.task.SleepFor(2 * time.Second)
 	c.waitUntilRepaired()
-	volumes := c.useLargeGroup(38)
+	volumes := c.useLargeGroup(percent)
 	c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
 	c.task.SleepFor(5 * time.Second)
-	request := c.newCloneRequest("copy")
+	request := c.newCloneRequest(names...)
 	request.Clone.Source = "large"
 	return c.createClone(request)
 }
@@ -409,7 +410,7 @@ func (c *scenario) requireCompletedFill(clone *groupModel) {
 
 func TestFillEndsAlthoughItsSourceIsOverwritten(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
-		clone := c.cloneLargeGroup()
+		clone := c.cloneLargeGroup(38, "copy")
 		c.applyToVolumes(c.group, nbd.CommandWrite, c.group.record.Volumes)
 		c.requireCompletedFill(clone)
 	})
@@ -417,7 +418,7 @@ func TestFillEndsAlthoughItsSourceIsOverwritten(t *testing.T) {
 
 func TestFillEndsAlthoughSourceAndCloneAreOverwritten(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
-		clone := c.cloneLargeGroup()
+		clone := c.cloneLargeGroup(38, "copy")
 		for index := range slices.Backward(clone.record.Volumes) {
 			c.applyToVolumes(c.group, nbd.CommandWrite, c.group.record.Volumes[index:index+1])
 			c.applyToVolumes(clone, nbd.CommandWrite, clone.record.Volumes[index:index+1])
@@ -430,7 +431,7 @@ func TestFillEndsAlthoughItsSourceIsReplaced(t *testing.T) {
 	for _, overwritesClone := range []bool{false, true} {
 		t.Run(fmt.Sprintf("overwritesClone=%t", overwritesClone), func(t *testing.T) {
 			runScenario(t, 1, time.Minute, func(c *scenario) {
-				clone := c.cloneLargeGroup()
+				clone := c.cloneLargeGroup(38, "copy")
 				for _, volume := range slices.Clone(c.group.record.Volumes) {
 					c.deleteVolume(volume.Name)
 				}
@@ -446,6 +447,25 @@ func TestFillEndsAlthoughItsSourceIsReplaced(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFillsOfOneStateEndAlthoughAllAreOverwritten(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.cloneLargeGroup(29, "left", "right")
+		clones := slices.Clone(c.groups[len(c.groups)-2:])
+		c.applyToVolumes(c.group, nbd.CommandWrite, c.group.record.Volumes)
+		for _, clone := range clones {
+			c.applyToVolumes(clone, nbd.CommandWrite, clone.record.Volumes[len(clone.record.Volumes)/2+1:])
+		}
+		c.task.SleepFor(3 * time.Minute)
+		knownissue.ExpectFailure(t, "The fills of several clones of one state can wait for each other's space",
+			c.owner.instance.checkBaseReleased(clones[0]), "still has the base of")
+		for _, clone := range clones {
+			for _, volume := range clone.record.Volumes {
+				c.deleteVolume(volume.Name)
+			}
+		}
+	})
 }
 
 func TestFullWitnessesOfClonesStay(t *testing.T) {
