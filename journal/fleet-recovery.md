@@ -75,3 +75,13 @@ Each began under the steady load, as soon as the region was `active`. The whole 
 | A failback within 60 s | 96 s | Not traced |
 
 The prefill alone evicted 148 mirrors' copies on the whole fleet. All but two had returned when the load began.
+
+## The cost on one machine
+Three alternating runs of `scripts/benchmark mix` on 32 cores, on tmpfs. 374a6802 has the fixes for copies, recovery and the loss window. The machine had up to 8% of its time stolen, and no difference exceeds the spread.
+
+| | 77829a80 | 374a6802 |
+|---|---|---|
+| Commit p50 at 100,000 blocks/s, ms | 2.7, 2.9, 2.8 | 2.9, 3.3, 2.1 |
+| Commit p99 then, ms | 354, 334, 319 | 305, 283, 420 |
+| Saturated, thousands of blocks/s | 171, 148, 178 | 184, 169, 209 |
+| Server CPU a block then, µs | 95, 108, 94 | 93, 93, 81 |
