@@ -83,8 +83,9 @@ func (e *Engine) measureTransientBytes() {
 }
 
 // hasTransientLog reports whether the replica is a witness that its standby is about to make redundant.
+// The controller keeps the copy of a retired full witness for reuse, until the settled bytes require its eviction.
 func (g *group) hasTransientLog() bool {
-	if !g.isRelaySource() || g.holdsRemoteCopy() {
+	if !g.isRelaySource() || g.holdsRemoteCopy() || g.metadata.Record.FindFollower(g.engine.options.NodeName).IsFullWitness {
 		return false
 	}
 	standby, progress, now := g.findFollowerPeer(wire.Role_ROLE_STANDBY), g.getRelayProgress(), g.engine.getTime()
