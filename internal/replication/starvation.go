@@ -30,6 +30,14 @@ func (o *owner) isStarved(now time.Duration) bool {
 	return o.getReplyDelay(now) >= flow.StarvationTimeout
 }
 
+// isDelayedByConfirmedLog reports whether the group is about to starve, because its standby's link must
+// first send log that only the witness has confirmed. That is left when a hedge ends with batches in flight.
+// isWitnessFaster decides for a late standby.
+func (o *owner) isDelayedByConfirmedLog(now time.Duration) bool {
+	return o.standby != nil && o.standby.position < o.confirmed && o.acknowledged == o.confirmed &&
+		o.getReplyDelay(now) >= flow.StarvationTimeout/2 && o.standby.peer.sender.flow.GetFollowerDelay() == 0
+}
+
 // recordLinkWait follows a false hasLinkRoom for w. The link's unconfirmed log, for which w waits,
 // may belong to groups that are not starved themselves.
 func (o *owner) recordLinkWait(w *write, now time.Duration) {
