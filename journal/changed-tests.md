@@ -618,3 +618,5 @@ A model that wrote none of the changes compared every changed or deleted test, m
 | `TestRecoveryIsBoundedAfterAnOutageOfTheStandbysRegion` | It now asserts the bound. The case that remains is a new expected failure |
 
 The review ends at cc144191, whose later changes only add cases. Of 26 mutations that name these tests or their neighbours, three survive the named test, and did so at b501b836 too: `owner-releases-reference-copy`, `region-ignores-returning-standby` and `region-ignores-unreached-former-standby`. The whole package was not run against them.
+
+Two later changes were read by someone who had not written them. `TestWitnessKeepsRelayedRangesThatARepairAwaits` gives its witness the lease that a discard now needs, and `TestFillEndsAlthoughItsSourceIsOverwritten` uses shared helpers. Both keep their assertions.
