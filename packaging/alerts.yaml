@@ -143,6 +143,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days; run `epochvol certificate renew`."
+      - alert: EpochvolCertificateUnusable
+        expr: epochvol_certificate_reload_failed == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot load its certificate files, and would not start again; `epochvol status` has the cause."
       - alert: EpochvolAuthorityExpiring
         expr: min(epochvol_authority_expiry_timestamp_seconds) - time() < 90 * 86400
         labels: {severity: warning}

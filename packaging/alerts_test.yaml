@@ -70,6 +70,16 @@ tests:
           - {labels: '{alertname="EpochvolCertificateExpiring"}', value: 1}
           - {labels: '{alertname="EpochvolAuthorityExpiring"}', value: 1}
 
+  - name: unusable certificate files raise an alert, unless their copy ends within 5 minutes
+    interval: 1m
+    input_series:
+      - {series: 'epochvol_certificate_reload_failed{instance="east-1"}', values: 1x10}
+      - {series: 'epochvol_certificate_reload_failed{instance="east-2"}', values: 1x3 0x7}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="EpochvolCertificateUnusable",alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{instance="east-1"}', value: 1}]
+
   - name: a report that stays open raises an alert for a day
     interval: 1m
     input_series:

@@ -8,6 +8,7 @@ import (
 	"github.com/epochvol/epochvol/internal/controller/admin"
 	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/security"
 )
 
 // adminBackend implements admin.Controller.
@@ -24,7 +25,15 @@ func (b adminBackend) GetLeaderName() string { return b.controller.member.GetLea
 
 func (b adminBackend) CheckReady() error { return b.controller.member.CheckReady() }
 
-func (b adminBackend) ListQuorumWarnings() []string { return b.controller.member.ListSlackWarnings() }
+func (b adminBackend) ListQuorumWarnings() []string {
+	warnings := b.controller.member.ListSlackWarnings()
+	for _, settings := range b.controller.Cluster.Controllers {
+		if failure := b.controller.member.GetCertificateFailure(settings.Name); failure != "" {
+			warnings = append(warnings, security.DescribeReloadFailure(security.RoleController, settings.Name, failure))
+		}
+	}
+	return warnings
+}
 
 func (b adminBackend) ListControllers() (controllers []*epochvolv1.Controller) {
 	for _, settings := range b.controller.Cluster.Controllers {

@@ -13,6 +13,7 @@ import (
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/security"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -250,6 +251,9 @@ func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, bloc
 		response.Warnings = append(response.Warnings, n.listHealthWarnings(now)...)
 		response.Warnings = append(response.Warnings, n.listIndexMemoryWarnings()...)
 		response.Warnings = append(response.Warnings, c.listUnlistedGroupWarnings(n)...)
+		if failure := n.status.GetCertificateFailure(); failure != "" {
+			response.Warnings = append(response.Warnings, security.DescribeReloadFailure(security.RoleNode, n.record.Name, failure))
+		}
 		if n.lastError != "" {
 			response.Warnings = append(response.Warnings, fmt.Sprintf("node %s refuses its records: %s", n.record.Name, n.lastError))
 		}

@@ -76,6 +76,9 @@ func (i *instance) Call(ctx context.Context, request *wire.NodeRequest) (*wire.N
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
+	if status := response.GetStatus(); status != nil {
+		status.CertificateFailure = i.network.GetCredentials().GetReloadFailure()
+	}
 	return response, nil
 }
 

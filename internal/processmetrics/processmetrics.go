@@ -31,5 +31,14 @@ func NewRegistry(credentials *security.Credentials) *prometheus.Registry {
 		Name: "epochvol_authority_expiry_timestamp_seconds",
 		Help: "The earliest expiry of a certificate authority that this process trusts.",
 	}, func() float64 { return float64(credentials.GetAuthorityExpiryTime().Unix()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "epochvol_certificate_reload_failed",
+		Help: "1 while this process cannot load its certificate files, and uses the previous ones.",
+	}, func() float64 {
+		if credentials.GetReloadFailure() != "" {
+			return 1
+		}
+		return 0
+	})
 	return registry
 }

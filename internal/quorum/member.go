@@ -209,6 +209,9 @@ func (m *Member) GetState() *wire.MemberState {
 		MaxRecordFormatVersion: wire.FormatVersion,
 	}
 	m.mutex.Unlock()
+	if peerTLS := m.options.PeerTLS; peerTLS != nil {
+		state.CertificateFailure = peerTLS.Credentials.GetReloadFailure()
+	}
 	if server := m.server.Load(); server != nil {
 		state.Log, state.WaitingReason = nil, ""
 		status := server.raftNode.Status()

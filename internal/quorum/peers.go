@@ -89,6 +89,16 @@ func (m *Member) GetPeerVersion(name string) string {
 	return m.peerStates[name].GetBinaryVersion()
 }
 
+// GetCertificateFailure returns MemberState.certificate_failure of this controller, or of a peer's latest answer.
+func (m *Member) GetCertificateFailure(name string) string {
+	if name == m.options.Name {
+		return m.GetState().GetCertificateFailure()
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.peerStates[name].GetCertificateFailure()
+}
+
 // getAnnouncedURL returns the peer URL in the controller's answer to its latest poll, or "".
 func (m *Member) getAnnouncedURL(name string) string {
 	m.mutex.Lock()

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -23,6 +25,10 @@ type Credentials struct {
 	mutex    sync.Mutex
 	current  *keyMaterial
 	loadTime time.Time
+
+	// reloadFailure is the text of the last reload's error, or "". mutex orders its changes.
+	reloadFailure atomic.Value
+	isReloading   atomic.Bool
 }
 
 type keyMaterial struct {
@@ -73,13 +79,40 @@ func (c *Credentials) getKeyMaterial() *keyMaterial {
 	defer c.mutex.Unlock()
 	if time.Since(c.loadTime) >= reloadInterval {
 		c.loadTime = time.Now()
+		var failure string
 		if material, err := c.readFiles(); err != nil {
-			slog.Warn("certificate reload failed; the previous certificate remains in use", "directory", c.files.Directory, "error", err)
+			// The error about a certificate's validity ends with the present time, which would repeat the warning.
+			failure, _, _ = strings.Cut(strings.ToValidUTF8(err.Error(), "?"), ": current time")
 		} else {
 			c.current = material
 		}
+		if c.reloadFailure.Swap(failure) != failure && failure != "" {
+			slog.Warn("certificate reload failed; the previous certificate remains in use", "directory", c.files.Directory, "error", failure)
+		}
 	}
 	return c.current
+}
+
+// GetReloadFailure returns why the files were unusable at the last reload, or "". c may be nil.
+// It starts the next reload and does not wait for it, so that a stalled disk delays no heartbeat.
+func (c *Credentials) GetReloadFailure() string {
+	if c == nil {
+		return ""
+	}
+	if c.isReloading.CompareAndSwap(false, true) {
+		go func() {
+			defer c.isReloading.Store(false)
+			c.getKeyMaterial()
+		}()
+	}
+	failure, _ := c.reloadFailure.Load().(string)
+	return failure
+}
+
+// DescribeReloadFailure returns the warning about a process whose GetReloadFailure has returned failure.
+func DescribeReloadFailure(role Role, name, failure string) string {
+	return fmt.Sprintf("%s %s cannot load its certificate files, so it keeps its previous certificate and CA, "+
+		"and would not start again: %s. Complete the copy, and run `epochvol setup` on its host", role, name, failure)
 }
 
 // GetExpiryTime returns the end of the current certificate's validity.

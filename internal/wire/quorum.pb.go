@@ -87,9 +87,11 @@ type MemberState struct {
 	// How much this process has read from Raft's streams of appends.
 	ReceivedAppendBytes uint64 `protobuf:"varint,14,opt,name=received_append_bytes,json=receivedAppendBytes,proto3" json:"received_append_bytes,omitempty"`
 	// This controller and those that answered its latest polls are no majority.
-	IsCutOff      bool `protobuf:"varint,20,opt,name=is_cut_off,json=isCutOff,proto3" json:"is_cut_off,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCutOff bool `protobuf:"varint,20,opt,name=is_cut_off,json=isCutOff,proto3" json:"is_cut_off,omitempty"`
+	// Why the process cannot load its certificate files, or empty.
+	CertificateFailure string `protobuf:"bytes,21,opt,name=certificate_failure,json=certificateFailure,proto3" json:"certificate_failure,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *MemberState) Reset() {
@@ -225,6 +227,13 @@ func (x *MemberState) GetIsCutOff() bool {
 		return x.IsCutOff
 	}
 	return false
+}
+
+func (x *MemberState) GetCertificateFailure() string {
+	if x != nil {
+		return x.CertificateFailure
+	}
+	return ""
 }
 
 // The end of a stopped member's write-ahead log.
@@ -1061,7 +1070,7 @@ var File_quorum_proto protoreflect.FileDescriptor
 const file_quorum_proto_rawDesc = "" +
 	"\n" +
 	"\fquorum.proto\x12\repochvol.wire\"\x17\n" +
-	"\x15GetMemberStateRequest\"\xee\x05\n" +
+	"\x15GetMemberStateRequest\"\x9f\x06\n" +
 	"\vMemberState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1080,7 +1089,8 @@ const file_quorum_proto_rawDesc = "" +
 	"\x10controller_names\x18\r \x03(\tR\x0fcontrollerNames\x122\n" +
 	"\x15received_append_bytes\x18\x0e \x01(\x04R\x13receivedAppendBytes\x12\x1c\n" +
 	"\n" +
-	"is_cut_off\x18\x14 \x01(\bR\bisCutOff\x1aB\n" +
+	"is_cut_off\x18\x14 \x01(\bR\bisCutOff\x12/\n" +
+	"\x13certificate_failure\x18\x15 \x01(\tR\x12certificateFailure\x1aB\n" +
 	"\x14ObservedIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd0\x01\n" +

@@ -253,6 +253,36 @@ func TestCertificatesRotateWithoutARestart(t *testing.T) {
 	c.verifyVolumes()
 }
 
+// Root can read any file, so the keys are absent instead. No client connects to the node meanwhile.
+func TestStatusNamesProcessesWithUnusableCertificateFiles(t *testing.T) {
+	c := startRaceCheckedCluster(t, "--tls", "--nodes-per-region", "1")
+	identities := []security.Identity{security.GetNodeIdentity("west-1")}
+	for _, controller := range c.config.Controllers {
+		identities = append(identities, security.GetControllerIdentity(controller.Name))
+	}
+	renameKeys := func(oldSuffix, newSuffix string, expectedCount int) {
+		for _, identity := range identities {
+			path := security.GetFiles(c.config.Security.CertificateDirectory, identity).KeyFile
+			requireSuccess(t, os.Rename(path+oldSuffix, path+newSuffix))
+		}
+		waitUntil(t, fmt.Sprintf("status has %d warnings about each process", expectedCount), func() error {
+			warnings := strings.Join(c.getStatus().GetWarnings(), "\n")
+			for _, identity := range identities {
+				expected := fmt.Sprintf("%s %s cannot load its certificate files", identity.Role, identity.Name)
+				if strings.Count(warnings, expected) != expectedCount {
+					return fmt.Errorf("the warnings are %q", warnings)
+				}
+			}
+			return nil
+		})
+		for _, identity := range identities {
+			c.waitForResponse(identity.Name, "/metrics", http.StatusOK, fmt.Sprintf("\nepochvol_certificate_reload_failed %d\n", expectedCount))
+		}
+	}
+	renameKeys("", ".absent", 1)
+	renameKeys(".absent", "", 0)
+}
+
 // crossOriginPage tries each way in which a page can send the request %[2]q to the URL %[1]q.
 const crossOriginPage = `<iframe name="sink"></iframe><form method="post" enctype="text/plain" target="sink"><input></form>
 <script type="module">

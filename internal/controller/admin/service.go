@@ -34,7 +34,7 @@ type Controller interface {
 	CheckReady() error
 	// ListControllers describes every controller. Only the active controller calls it.
 	ListControllers() []*epochvolv1.Controller
-	// ListQuorumWarnings says which single failure would stop the quorum.
+	// ListQuorumWarnings says which single failure would stop the quorum, and which controller could not restart.
 	ListQuorumWarnings() []string
 }
 
