@@ -5253,6 +5253,14 @@
     - file: internal/replication/volume_counters.go
       old: "o.usage.volumes, o.usage.volumesTenant = nil, tenant"
       new: "o.usage.volumesTenant = tenant"
+- name: unusable-certificate-is-only-logged
+  rule: A node reports that it cannot load its certificate files
+  package: ./test/e2e
+  test: TestStatusNamesProcessesWithUnusableCertificateFiles
+  edits:
+    - file: internal/node/control.go
+      old: "i.network.GetCredentials().GetReloadFailure()"
+      new: "\"\""
 - name: setup-accepts-unmounted-disk
   rule: Setup refuses a disk's directory on the root filesystem
   package: ./internal/hostsetup
