@@ -64,7 +64,26 @@ Before the first fault, the burst was carried to 81.6%, and at most 94 of 4,000 
 | A quarter at 3c58447e | 334 | 73 |
 | The whole fleet at 2dd64024 | 1,328 | **96**; 1,001 after 35 s |
 
-Each began under the steady load, as soon as the region was `active`. The whole fleet moved 29 volumes a second at first, where 77829a80 moved 3. Since cfcd9547 a move first waits for its future mirror's copy, which is the likely cause of the tail: 203 of the last 262 volumes went to seven of the 16 nodes. Why those copies were late was not traced.
+Each began under the steady load, as soon as the region was `active`. The whole fleet moved 29 volumes a second at first, where 77829a80 moved 3. Since cfcd9547 a move first waits for its [future mirror's copy](bugs/takeover-after-failback-leaves-region.md).
+
+A quarter at d07cf485, with a build that logged each step, moved 332 volumes in 64 s:
+
+| Step | Share of the volumes' waiting time | Ended after |
+|---|---|---|
+| Waiting for a share of the next mirrors | 40% | 20 s |
+| Catching up an outdated copy, 216 volumes on two nodes | 21% | 32 s |
+| Copying a whole volume, 108 volumes on the other two nodes | 37% | 63 s |
+| The comparison | 2% | |
+
+The tail is therefore whole copies, for volumes whose former mirror no longer had one. A loaded node takes about 50 MB/s of them. For the first 9 s, the first two nodes used the whole share, and the other two copied nothing. On the whole fleet, a machine with over half of its time stolen took 3 GB in 70 s.
+
+My first guess was that the comparisons queue, since an owner runs one batch at a time. They took 2% of the time.
+
+| Option | Result |
+|---|---|
+| **Each node gets an equal part of the share** | Chosen. All nodes copy from the start. In the model, two stalled nodes delayed 65 volumes of the other two, and now delay none. It cannot shorten the slowest node's own copies |
+| A volume without an outdated copy moves at once | Not built. It would meet the 60 s, but reopens that bug: the new owner's crash would stop the volume for `node_timeout`. A volume that waits for its move is served |
+| A larger part of each commit for these copies | Not built. It takes that part from clients' writes, for a move that is not urgent |
 
 ## What stands in the way
 
@@ -73,7 +92,7 @@ Each began under the steady load, as soon as the region was `active`. The whole 
 | A node within 6 s | 5.5 and 8.8 s | The fetch of a mirror that is short of CPU time |
 | The same during an outage | 5.2 s with a mirror's copy | Two regions of the documented size cannot hold three copies |
 | A region within 15 s | 14.5 s | |
-| A failback within 60 s | 96 s | Not traced |
+| A failback within 60 s | 96 s | Whole copies for the next mirrors, on the slowest node |
 
 The prefill alone evicted 148 mirrors' copies on the whole fleet. All but two had returned when the load began.
 

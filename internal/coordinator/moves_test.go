@@ -77,3 +77,32 @@ func TestHandoversOfStoppingNodePrecedeFailback(t *testing.T) {
 		})
 	}
 }
+
+// On the fleet, the copies to two nodes used the whole share of next mirrors, while the other nodes copied nothing.
+func TestSlowNextMirrorsDoNotDelayThoseOnOtherNodes(t *testing.T) {
+	t.Parallel()
+	m := newFailedOverModel(t, 300)
+	isSlow := func(name string) bool { return name == m.listNodes("east")[0].name || name == m.listNodes("east")[1].name }
+	m.editStatus = func(_ *modelNode, status *wire.NodeStatus) {
+		for _, groupStatus := range status.Groups {
+			if learner := findNextMirror(m.coordinator.groups[groupStatus.Id].record); learner != nil && isSlow(learner.Member.Node) {
+				groupStatus.IsLearnerReady = false
+			}
+		}
+	}
+	runModelCommand(m, (*Coordinator).MoveVolumes, &epochvolv1.MoveVolumesRequest{FailbackRegion: "east"})
+	m.runFor(time.Minute)
+	slowCount, otherCount, placement := 0, 0, m.coordinator.newPlacement(m.now)
+	for _, g := range m.coordinator.listGroups() {
+		switch {
+		case g.record.TargetRegion == "":
+		case findNextMirror(g.record) != nil || isSlow(placement.chooseNextMirror(g.record).record.Name):
+			slowCount++
+		default:
+			otherCount++
+		}
+	}
+	if slowCount < 50 || otherCount > 0 {
+		t.Errorf("%d groups wait for a slow node and %d for another, expected at least 50 and 0", slowCount, otherCount)
+	}
+}

@@ -13,7 +13,8 @@ import (
 
 const (
 	// A learner doubles its group's traffic between regions. Together they get 1/nextMirrorShareDivisor
-	// of the cluster's groups and of its write rate, and at least minNextMirrorCount mean groups.
+	// of the cluster's groups and of its write rate, and at least minNextMirrorCount mean groups. Each node of a
+	// region gets an equal part, with the same minimum, so that the copies to a slow node do not delay the others.
 	nextMirrorShareDivisor = 10
 	minNextMirrorCount     = 8
 )
@@ -100,7 +101,7 @@ func (c *Coordinator) planNextMirror(g *group, status *wire.GroupStatus, edit *r
 		return
 	}
 	n := p.chooseNextMirror(g.record)
-	if state.delaysMove = n != nil; n == nil || !c.takeNextMirrorShare(g, pass) {
+	if state.delaysMove = n != nil; n == nil || !c.takeNextMirrorShare(g, n, pass) {
 		return
 	}
 	if g.record.FindFollower(n.record.Name) == nil {
@@ -110,25 +111,35 @@ func (c *Coordinator) planNextMirror(g *group, status *wire.GroupStatus, edit *r
 	edit.applyAction(replicaset.AddLearner, replicaset.Assignment{Member: member, Role: replicaset.Standby, Content: replicaset.Full})
 }
 
-// takeNextMirrorShare counts g among the groups with a next mirror, unless those have used up their share.
-func (c *Coordinator) takeNextMirrorShare(g *group, pass *planPass) bool {
+// nextMirrorCounts holds the next mirrors in units of mean groups.
+type nextMirrorCounts struct {
+	total  int
+	byNode map[string]int
+}
+
+// takeNextMirrorShare counts g among the groups with a next mirror on n, unless the cluster or n has used up its share.
+func (c *Coordinator) takeNextMirrorShare(g *group, n *node, pass *planPass) bool {
 	total := c.fleet.GetTotalLoad()
 	_, meanRate := total.ComputeMeans()
-	countMeanGroups := func(g *group) int {
-		return max(1, int(float64(c.getGroupLoad(g).WriteBytesPerSecond)/max(meanRate, 1)))
+	counts := &pass.nextMirrorCounts
+	countGroup := func(g *group, nodeName string) {
+		meanGroupCount := max(1, int(float64(c.getGroupLoad(g).WriteBytesPerSecond)/max(meanRate, 1)))
+		counts.total += meanGroupCount
+		counts.byNode[nodeName] += meanGroupCount
 	}
-	if pass.nextMirrorCount == nil {
-		pass.nextMirrorCount = new(0)
+	if counts.byNode == nil {
+		counts.byNode = map[string]int{}
 		for _, other := range c.activeGroups {
-			if findNextMirror(other.record) != nil && !other.isBusy { // A group that is moving sends no log.
-				*pass.nextMirrorCount += countMeanGroups(other)
+			if learner := findNextMirror(other.record); learner != nil && !other.isBusy { // A group that is moving sends no log.
+				countGroup(other, learner.Member.Node)
 			}
 		}
 	}
-	if *pass.nextMirrorCount >= max(int(total.GroupCount)/nextMirrorShareDivisor, minNextMirrorCount) {
+	share := int(total.GroupCount) / nextMirrorShareDivisor
+	if counts.total >= max(share, minNextMirrorCount) || counts.byNode[n.record.Name] >= max(share/len(n.region.nodes), minNextMirrorCount) {
 		return false
 	}
-	*pass.nextMirrorCount += countMeanGroups(g)
+	countGroup(g, n.record.Name)
 	return true
 }
 

@@ -25,8 +25,8 @@ type planPass struct {
 	departures           map[uint64]string
 	hotGroups            map[uint64]bool
 	pendingReplicaCounts map[*region]int
-	// nextMirrorCount is nil until takeNextMirrorShare has counted.
-	nextMirrorCount *int
+	// nextMirrorCounts is empty until takeNextMirrorShare has counted.
+	nextMirrorCounts nextMirrorCounts
 }
 
 func (c *Coordinator) runPlanner(task *eventloop.Task) {

@@ -19,10 +19,10 @@
 
 A move is not delayed if the group must leave its owner, or no node is available. It gets one attempt, which ends when the owner loses contact, and after `rebuild_delay`. An owner of 77829a80 compares no learner, so that comparison still follows the move.
 
-**Cost.** Each volume moves later by its mirror's catch-up and comparison, and needs two more changes of its record. Meanwhile its log crosses the link twice. So only a tenth of the cluster's groups and write rate prepare at a time. In the fleet's model, the failback of 1,332 volumes takes 41 s instead of 39 s, and with slow commits 45 s instead of 40 s.
+**Cost.** Each volume moves later by its mirror's catch-up and comparison, and needs two more changes of its record. Meanwhile its log crosses the link twice. So only a tenth of the cluster's groups and write rate prepare at a time, in [equal parts for each node](../fleet-recovery.md#the-failback). In the fleet's model, the failback of 1,332 volumes takes 41 s instead of 39 s, and with slow commits 45 s instead of 40 s.
 
 That model then moved 17 groups off a "hot" node that the failback was about to relieve. The search for hot nodes now omits the work of an owner whose group is leaving the region.
 
 **Not covered.** A switchover away from home still builds its mirror after the move. An evacuation uses that path, and should not wait.
 
-**Tests.** `TestMirrorTakesOverJustAfterFailback` and `TestFailbackRepairsADivergentMirrorBeforeTheMove`.
+**Tests.** `TestMirrorTakesOverJustAfterFailback`, `TestSlowNextMirrorsDoNotDelayThoseOnOtherNodes` and `TestFailbackRepairsADivergentMirrorBeforeTheMove`.
