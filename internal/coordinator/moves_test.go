@@ -82,7 +82,9 @@ func TestHandoversOfStoppingNodePrecedeFailback(t *testing.T) {
 func TestSlowNextMirrorsDoNotDelayThoseOnOtherNodes(t *testing.T) {
 	t.Parallel()
 	m := newFailedOverModel(t, 300)
-	isSlow := func(name string) bool { return name == m.listNodes("east")[0].name || name == m.listNodes("east")[1].name }
+	isSlow := func(name string) bool {
+		return name == m.listNodes("east")[0].name || name == m.listNodes("east")[1].name
+	}
 	m.editStatus = func(_ *modelNode, status *wire.NodeStatus) {
 		for _, groupStatus := range status.Groups {
 			if learner := findNextMirror(m.coordinator.groups[groupStatus.Id].record); learner != nil && isSlow(learner.Member.Node) {
