@@ -155,6 +155,8 @@ type group struct {
 	slowFetchTimes     slowFetchTimes
 	// The times since which the owner has reported the follower as unusable, or 0.
 	standbyFailTime, mirrorFailTime, successorFailTime time.Duration
+	// writes decides whether the group can afford a slow mirror.
+	writes writeMeter
 	// mirrorAbsenceTime is the start of the time that the record's MirrorAbsenceNanoseconds omits.
 	mirrorAbsenceTime time.Duration
 	// These are this coordinator's last successful verifications, which planRecord stores.

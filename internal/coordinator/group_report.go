@@ -74,6 +74,7 @@ func (c *Coordinator) applyGroupStatuses(statuses []*wire.GroupStatus, now time.
 		}
 		appliedCount++
 		g.status, g.statusTime = status, now
+		g.writes.applySequence(status.Appended, now)
 		c.noteProtection(g)
 		c.noteWritableTime(g)
 		c.raiseFloor(g, status.Confirmed)

@@ -12,6 +12,9 @@ import (
 // Only a synchronized, counted mirror proves that a takeover loses nothing, and only a running owner synchronizes
 // one. A slow or unresponsive mirror that could still be sealed therefore stays counted until the owner has
 // started its replacement as a learner. Replies wait for both meanwhile, or for a remote follower.
+//
+// If no healthy node can replace it, a slow mirror is better than none, unless it would delay many writes. A mirror
+// answers from memory, so a slow disk delays none. A slow network or CPU delays each, so only a busy group drops that mirror.
 
 // planMirrorChange returns the next record if an impaired node is to lose or to get the mirror's role. With
 // isHandled, no other change of the record is due. status describes g.
@@ -19,12 +22,13 @@ func (c *Coordinator) planMirrorChange(g *group, status *wire.GroupStatus, p *pl
 	record, edit := g.record, recordEdit{record: g.record}
 	mirror, learner := record.FindCountedFollower(wire.Role_ROLE_MIRROR), record.FindLearner(wire.Role_ROLE_MIRROR)
 	if mirror == nil {
-		next = p.planSlowDiskMirror(record)
+		next = p.planSlowMirror(g)
 		return next, next != nil
 	}
 	n, owner := c.findStore(mirror.Member), c.findStore(record.Owner)
 	// The owner's last status stays valid for replyTimeout after a crash, so it must have acknowledged the verdict.
-	isSlow := n.isSlow() && owner.hasAppliedRevision(n.revision) && (!n.hasOnlySlowDisk() || p.hasHealthyMirrorNode(record))
+	isSlow := n.isSlow() && owner.hasAppliedRevision(n.revision) &&
+		(!n.hasOnlySlowDisk() && g.writes.isBusy(p.now) || p.hasHealthyMirrorNode(record))
 	isFaulty := n != nil && status.Version == record.Version && status.IsMirrorUnresponsive && c.isMirrorFaulty(g, n, p.now)
 	isSealable := n.canAnswerSeal(p.now) && p.now-n.replyTime < mirrorSilenceTimeout
 	if learner != nil && !learner.HoldsCopy && isSealable && (isSlow || status.IsMirrorUnresponsive) {
@@ -41,6 +45,9 @@ func (c *Coordinator) planMirrorChange(g *group, status *wire.GroupStatus, p *pl
 		}
 	}
 	if !isSlow {
+		if n.isSlow() {
+			g.writes.markBusy(p.now) // planSlowMirror would otherwise count it again at once.
+		}
 		return nil, false // The reconciler releases it.
 	}
 	edit.retireMirror(mirror)
@@ -77,10 +84,10 @@ type learnerStatus struct {
 	time    time.Duration
 }
 
-// planSlowDiskMirror returns record with a mirror whose disk is slow, if no other node can be one, or else nil.
-// A mirror answers from memory, so that node delays no write.
-func (p *placementBatch) planSlowDiskMirror(record *wire.GroupRecord) *wire.GroupRecord {
-	n, edit := p.findSlowMirrorNode(record), recordEdit{record: record}
+// planSlowMirror returns the record of g with a mirror on a slow node, if no other node can be one, or else nil.
+func (p *placementBatch) planSlowMirror(g *group) *wire.GroupRecord {
+	record := g.record
+	n, edit := p.findSlowMirrorNode(g), recordEdit{record: record}
 	if n == nil || p.hasHealthyMirrorNode(record) {
 		return nil
 	}
@@ -102,14 +109,16 @@ func (p *placementBatch) hasHealthyMirrorNode(record *wire.GroupRecord) bool {
 
 func (n *node) hasOnlySlowDisk() bool { return health.Cause(n.record.SlowCause) == health.DiskSlow }
 
-// findSlowMirrorNode returns a node with a slow disk that the owner of record could use as its mirror, or nil.
-func (p *placementBatch) findSlowMirrorNode(record *wire.GroupRecord) *node {
+// findSlowMirrorNode returns a slow node that would delay few writes as the mirror of g, or nil.
+func (p *placementBatch) findSlowMirrorNode(g *group) *node {
+	record := g.record
 	owner := p.coordinator.nodes[record.Owner.Node]
 	if !p.coordinator.options.Cluster.Replication.Mirror || record.FindLearner(wire.Role_ROLE_MIRROR) != nil {
 		return nil
 	}
 	for _, n := range owner.region.nodes {
-		if n == owner || !n.hasOnlySlowDisk() || !n.isUp(p.now) || n.isStopping() || isLeaving(record, n) {
+		isTolerable := n.hasOnlySlowDisk() || n.isSlow() && g.writes.isLight(p.now)
+		if n == owner || !isTolerable || !n.isUp(p.now) || n.isStopping() || isLeaving(record, n) {
 			continue
 		}
 		entry := record.FindFollower(n.record.Name)

@@ -8,7 +8,7 @@
 
 **Fix, for a slow disk.** Such a node keeps or gets the role while no healthy node can (`coordinator/mirror_replacement.go`). A mirror answers from memory, so commits stay within twice their usual time, as the existing test requires.
 
-**The same for the other two causes was built, and undone.** A write then waits for the slow mirror or for a remote follower.
+**The same for every volume with the other two causes was built, and undone.** A write then waits for the slow mirror or for a remote follower.
 
 | Cause | Slowest commit in the simulation | Limit of the existing test |
 |---|---|---|
@@ -17,10 +17,20 @@
 
 One fault would thus slow every commit of the region until its repair, to shorten an outage that needs a second fault and loses nothing.
 
-**What remains.** With those two causes the volume has no mirror until the verdict ends. For a busy volume no design avoids that at the usual latency: a write that waits for no second node is on one disk only. An idle volume could be proven, if the owner had to tell the mirror before its next early reply. That needs a new message, and was not built.
+**Fix, for a slow network or CPU.** The choice is made for each group. One that writes little keeps or gets the slow mirror, and a busy one drops it (`coordinator/write_meter.go`). Both are ordinary changes of the record, so no rule of safety is new.
 
-**Cost.** The slow disk keeps receiving the writes of its mirrors' copies.
+| Option | Result |
+|---|---|
+| The owner tells the mirror before it stops waiting for it | Rejected on paper. It needs a new message and a second meaning of "synchronized", and the first write after a pause still waits for a round trip |
+| Only a group without any write has the mirror | Rejected on paper. A filesystem that commits every few seconds would have none, or two changes of its record for each commit |
+| A leaky bucket: 20 writes ahead of two a second is busy, and an empty bucket is light | Chosen. A group changes its record at most twice in 10 s |
+
+The constants are a judgment. At two writes a second and 70 ms each, a writer waits for 14% of the time.
+
+**What remains is inherent.** Take a write whose reply waited for neither the slow mirror nor another region. A crash just after that reply leaves it on the owner's disk alone, so no takeover is lossless. The other replicas cannot tell that history from one without the write. A volume therefore has either the usual latency or the takeover, and a busy one keeps the latency.
+
+**Cost.** The slow node keeps receiving the writes of its mirrors' copies. With a slow network or CPU, each write of a light group takes up to a round trip between regions, as do the first 20 or so of a burst.
 
 The tester's script now times out while it waits for the retirement. When it waited for the verdict instead, the takeover took 4 s.
 
-**Tests.** `TestVolumeSurvivesOwnerCrashAfterSlowMirror` and `TestSlowFormerOwnerTakesOverAgain`. `TestVolumeSurvivesOwnerCrashAfterDelayedMirror` is expected to fail.
+**Tests.** `TestVolumeSurvivesOwnerCrashAfterSlowMirror`, `TestVolumeSurvivesOwnerCrashAfterDelayedMirror`, `TestVolumeRegainsDelayedMirrorAfterItsBurst` and `TestSlowFormerOwnerTakesOverAgain`. The last fails for all three causes if a slow node does not get the role. `TestBusyVolumeSurvivesOwnerCrashAfterDelayedMirror` is expected to fail.

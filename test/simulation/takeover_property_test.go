@@ -178,31 +178,78 @@ func TestVolumeSurvivesOwnerCrashAfterSlowMirror(t *testing.T) {
 	})
 }
 
-// A mirror on such a node would delay each commit by up to a round trip between regions.
+// runWithSlowCauses runs script in a region of two nodes, once for each of causes.
+func runWithSlowCauses(t *testing.T, script func(*scenario, health.Cause), causes ...health.Cause) {
+	t.Parallel()
+	for _, cause := range causes {
+		t.Run(string(cause), func(t *testing.T) {
+			runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
+				c.preemptionPercent, c.callFaultPercent = 0, 0
+				script(c, cause)
+			})
+		})
+	}
+}
+
+// The volume gets one write a second, and the owner crashes just after the last reply.
 func TestVolumeSurvivesOwnerCrashAfterDelayedMirror(t *testing.T) {
-	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
-		c.preemptionPercent = 0
+	runWithSlowCauses(t, func(c *scenario, cause health.Cause) {
 		mirror := c.waitUntilMirrorComplete()
-		slowFaults[health.NetworkSlow](c, mirror)
-		c.requireCause(mirror, health.NetworkSlow)
-		c.task.SleepFor(2 * time.Second)
-		knownissue.ExpectFailure(t, "An owner's crash blocks a volume whose only mirror has a slow network or CPU",
+		slowFaults[cause](c, mirror)
+		c.requireCause(mirror, cause)
+		version := c.group.record.Version
+		for range 30 {
+			c.task.SleepFor(time.Second)
+			c.writeBlocks(2)
+		}
+		if actual := c.group.record.Version; actual != version {
+			c.reportFailure("the record has version %d, expected %d", actual, version)
+		}
+		c.requireSuccess(c.checkOwnerCrash(promisedTakeoverTime))
+		c.requireSameGeneration()
+	}, health.NetworkSlow, health.CPUStarved)
+}
+
+// slowMirrorOfBusyVolume returns once the volume has dropped its mirror, and commits at its usual latency.
+func (c *scenario) slowMirrorOfBusyVolume(cause health.Cause) {
+	mirror := c.waitUntilMirrorComplete()
+	usual := c.measureCommits(5 * time.Second)
+	slowFaults[cause](c, mirror)
+	c.requireCause(mirror, cause)
+	c.task.SleepFor(15 * time.Second)
+	c.measureCommits(5 * time.Second)
+	c.requireCommitsWithin(2 * usual)
+}
+
+func TestVolumeRegainsDelayedMirrorAfterItsBurst(t *testing.T) {
+	runWithSlowCauses(t, func(c *scenario, cause health.Cause) {
+		c.slowMirrorOfBusyVolume(cause)
+		c.task.SleepFor(15 * time.Second)
+		c.requireSuccess(c.checkOwnerCrash(promisedTakeoverTime))
+		c.requireSameGeneration()
+	}, health.NetworkSlow, health.CPUStarved)
+}
+
+// A reply that waits for no second node leaves the write on the owner's disk alone.
+func TestBusyVolumeSurvivesOwnerCrashAfterDelayedMirror(t *testing.T) {
+	runWithSlowCauses(t, func(c *scenario, cause health.Cause) {
+		c.slowMirrorOfBusyVolume(cause)
+		knownissue.ExpectFailure(t, "An owner's crash blocks a busy volume whose only mirror has a slow network or CPU",
 			c.checkOwnerCrash(promisedRecoveryTime), `no synchronized mirror holds its last writes`)
-	})
+	}, health.NetworkSlow)
 }
 
 // The slow owner hands the volume to the region's only other node, which then fails.
 func TestSlowFormerOwnerTakesOverAgain(t *testing.T) {
-	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
-		c.preemptionPercent, c.callFaultPercent = 0, 0
+	runWithSlowCauses(t, func(c *scenario, cause health.Cause) {
 		c.waitUntilMirrorComplete()
-		slowFaults[health.DiskSlow](c, c.owner)
-		c.requireCause(c.owner, health.DiskSlow)
+		slowFaults[cause](c, c.owner)
+		c.requireCause(c.owner, cause)
 		c.waitUntilEpoch(2)
 		c.task.SleepFor(2 * time.Second)
 		c.requireSuccess(c.checkOwnerCrash(2 * promisedTakeoverTime))
 		c.requireSameGeneration()
-	})
+	}, health.DiskSlow, health.NetworkSlow, health.CPUStarved)
 }
 
 // Each backfill of the missed writes takes some seconds.
