@@ -21,9 +21,6 @@ Independent tests of the fixes reported these. Each was seen once without a cont
 | Clones | From the code only: the scrub repairs a version that only a base retains under the source's group. If the other nodes have finished their fills, a healthy source gets `corrupt_block_count` | The [scrub does not know bases](bugs/scrub-omits-detached-trees.md) |
 | Clones | From the code only: no node fills a clone with `--region` while its move there is blocked | `hasMoveInProgress` |
 | Drills | Deleting the volume that a drill named ended the drill of its whole group | Unknown |
-| Kubernetes | From the code only: while a single node still renews its Lease, the pods of all others are fenced, without a rate limit | `isNodeSilent` |
-| Kubernetes | From the code only: a pod is force-deleted without a fence for a volume that the listing omits as unavailable | `planForcedDeletion` |
-| Kubernetes | From the code only: ControllerExpandVolume and CreateSnapshot check the volume's ID, and then act by its name | Those requests have no ID |
 | Kubernetes | After an outage of its API server, the recovery controller warned once that a node holds a volume without a pod, although that pod was running | `planRelease` reads the informer's pods |
 
 Reviews found these tests less strict than they once were:

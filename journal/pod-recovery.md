@@ -11,7 +11,7 @@ docs/kubernetes.md has the measurements of the present design. The rejections be
 | How is a pod placed? | A scheduling gate, then a `nodeSelector` | A PersistentVolume's node affinity is immutable. A preferred affinity can lose to other scores, and to dead nodes that are still `Ready` |
 | Which replica serves the webhook? | The leader writes itself into the EndpointSlice, and its own certificate into `caBundle` | A Service with a selector keeps the lost region's replica for about 50 s, just when the replacements are created. It also needs a shared key |
 | What prevents an eviction loop? | A pod records the region that it was placed for, and is evicted only if the owner's differs from that | Evicting each misplaced pod never ends if the webhook is unreachable, or the pod's own selector forbids the region |
-| When is a node lost? | Its Lease is 20 s old on the local clock, while another has been renewed without a gap for 20 s | Without the second condition, the first node to return after an outage of the API server makes all others look lost |
+| When is a node lost? | Its Lease is 20 s old on the local clock, while [half of the nodes](bugs/kubernetes-leads.md) have renewed theirs without a gap for 20 s | Without the second condition, the first node to return after an outage of the API server makes all others look lost |
 | Which holders may be fenced without a pod? | The cluster's nodes, and the last holder in the PersistentVolume's annotation | Only present nodes: an autoscaler deletes a dead node, and its attachment would stay. Any holder: a backup host would be fenced |
 | How are races with the kubelet avoided? | An action has a delay, for which every pass must have planned it | A timer for each case |
 

@@ -158,19 +158,11 @@ func (c *Coordinator) PromoteVolume(task *eventloop.Task, request *epochvolv1.Pr
 		return response, err
 	}
 	// Another copy of the request has promoted the volume.
-	g, volume, err := c.findPromotedVolume(request)
+	g, volume, err := c.findVolumeWithID(request.Name, request.VolumeId)
 	if err != nil {
 		return nil, err
 	}
 	return c.describePromotion(g, volume, request.Epoch)
-}
-
-func (c *Coordinator) findPromotedVolume(request *epochvolv1.PromoteVolumeRequest) (*group, *wire.VolumeRecord, error) {
-	g, volume, err := c.findVolume(request.Name)
-	if err == nil && c.isNameReused(request.Name, request.VolumeId) {
-		err = createError(connect.CodeNotFound, "volume %q with ID %s has been deleted, and another volume has its name", request.Name, request.VolumeId)
-	}
-	return g, volume, err
 }
 
 // describePromotion returns the report of the failover that ended epoch.
@@ -184,7 +176,7 @@ func (c *Coordinator) describePromotion(g *group, volume *wire.VolumeRecord, epo
 }
 
 func (c *Coordinator) promoteGroup(task *eventloop.Task, request *epochvolv1.PromoteVolumeRequest) (*epochvolv1.PromoteVolumeResponse, error) {
-	g, volume, err := c.findPromotedVolume(request)
+	g, volume, err := c.findVolumeWithID(request.Name, request.VolumeId)
 	if err != nil {
 		return nil, err
 	}

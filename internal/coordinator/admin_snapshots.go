@@ -34,6 +34,9 @@ func (c *Coordinator) CreateSnapshot(task *eventloop.Task, request *epochvolv1.C
 	tag := ComputeRequestTag(request)
 	return &epochvolv1.CreateSnapshotResponse{Id: tag}, c.applyRequest(task, request, func() ([]quorum.Transaction, error) {
 		g, err := c.findTarget(request.Target)
+		if err == nil && request.VolumeId != "" {
+			_, _, err = c.findVolumeWithID(strings.TrimPrefix(request.Target, epochvolv1.VolumeTargetPrefix), request.VolumeId)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -362,6 +362,15 @@ func (c *Coordinator) isNameReused(name, id string) bool {
 	return g != nil && id != "" && id != formatVolumeID(g.record, g.record.FindVolume(name))
 }
 
+// findVolumeWithID is findVolume that refuses a later volume of the same name. An empty id matches any.
+func (c *Coordinator) findVolumeWithID(name, id string) (*group, *wire.VolumeRecord, error) {
+	g, volume, err := c.findVolume(name)
+	if err == nil && c.isNameReused(name, id) {
+		err = createError(connect.CodeNotFound, "volume %q with ID %s has been deleted, and another volume has its name", name, id)
+	}
+	return g, volume, err
+}
+
 // ResizeVolume implements AdminService. The owner accepts a write beyond the old size only after it has read
 // the committed record, so every epoch that inherits such a write also has the size.
 func (c *Coordinator) ResizeVolume(task *eventloop.Task, request *epochvolv1.ResizeVolumeRequest) (*epochvolv1.ResizeVolumeResponse, error) {
@@ -380,7 +389,7 @@ func (c *Coordinator) ResizeVolume(task *eventloop.Task, request *epochvolv1.Res
 }
 
 func (c *Coordinator) planResize(request *epochvolv1.ResizeVolumeRequest) (plan provisioningPlan, err error) {
-	g, volume, err := c.findVolume(request.Name)
+	g, volume, err := c.findVolumeWithID(request.Name, request.VolumeId)
 	switch {
 	case err != nil || request.SizeBytes == volume.SizeBytes:
 		return plan, err

@@ -294,7 +294,7 @@ func (c *Controller) ControllerExpandVolume(
 	if err != nil {
 		return nil, err
 	}
-	resize := &epochvolv1.ResizeVolumeRequest{Name: volume.Name, SizeBytes: sizeBytes}
+	resize := &epochvolv1.ResizeVolumeRequest{Name: volume.Name, VolumeId: volume.Id, SizeBytes: sizeBytes}
 	if _, err := c.cluster.ResizeVolume(ctx, resize); err != nil {
 		return nil, fmt.Errorf("resize volume %s to %d bytes: %w", volume.Name, sizeBytes, err)
 	}

@@ -63,7 +63,7 @@ func (c *Controller) CreateSnapshot(
 		return nil, err
 	}
 	target, name := formatTarget(volume.Name), getSnapshotName(request.Name, volume.Name)
-	_, err = c.cluster.CreateSnapshot(ctx, &epochvolv1.CreateSnapshotRequest{Target: target, Name: name})
+	_, err = c.cluster.CreateSnapshot(ctx, &epochvolv1.CreateSnapshotRequest{Target: target, VolumeId: volume.Id, Name: name})
 	if err != nil && connect.CodeOf(err) != connect.CodeAlreadyExists {
 		return nil, err
 	}

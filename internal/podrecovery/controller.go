@@ -145,7 +145,8 @@ func (c *Controller) runLeader(ctx context.Context, certificatePEM []byte) {
 	slots := semaphore.NewWeighted(maxActionCount)
 	for clock.SleepFor(ctx, passInterval) { // The first interval lets the API servers see the registration.
 		s := c.informers.readState()
-		s.webhookStartTime, s.volumes = webhookStartTime, c.listVolumes(ctx, s)
+		s.webhookStartTime = webhookStartTime
+		s.volumes, s.unavailableNames = c.listVolumes(ctx, s)
 		s.refusals = c.refusals.listRefusals(time.Now())
 		c.latestState.Store(s)
 		for _, next := range actions.startDueActions(c.planConfirmedActions(ctx, s), time.Now()) {
@@ -186,7 +187,7 @@ func (c *Controller) repeatStep(
 }
 
 // listVolumes returns nil if no epochvol controller answers.
-func (c *Controller) listVolumes(ctx context.Context, s *state) map[csi.Handle]*epochvolv1.Volume {
+func (c *Controller) listVolumes(ctx context.Context, s *state) (_ map[csi.Handle]*epochvolv1.Volume, unavailableNames []string) {
 	request := &epochvolv1.ListVolumesRequest{OmitsUnknownNames: true}
 	for _, persistentVolume := range s.persistentVolumes {
 		if handle, isOwn := getHandle(persistentVolume); isOwn {
@@ -195,7 +196,7 @@ func (c *Controller) listVolumes(ctx context.Context, s *state) map[csi.Handle]*
 	}
 	volumes := map[csi.Handle]*epochvolv1.Volume{}
 	if len(request.Names) == 0 {
-		return volumes
+		return volumes, nil
 	}
 	slices.Sort(request.Names)
 	request.Names = slices.Compact(request.Names)
@@ -204,10 +205,10 @@ func (c *Controller) listVolumes(ctx context.Context, s *state) map[csi.Handle]*
 	listing, err := c.cluster.ListVolumes(ctx, request)
 	if err != nil {
 		c.options.Logger.Warn("failed", "operation", "listing the volumes", "error", err)
-		return nil
+		return nil, nil
 	}
 	for _, volume := range listing.GetVolumes() {
 		volumes[csi.GetHandle(volume)] = volume
 	}
-	return volumes
+	return volumes, listing.GetUnavailableNames()
 }

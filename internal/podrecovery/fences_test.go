@@ -31,6 +31,11 @@ func (c *fencedCluster) GetVolume(context.Context, string) (*epochvolv1.Volume, 
 	return c.volume, nil
 }
 
+// ListVolumes lists no volume.
+func (c *fencedCluster) ListVolumes(_ context.Context, request *epochvolv1.ListVolumesRequest) (*epochvolv1.ListVolumesResponse, error) {
+	return &epochvolv1.ListVolumesResponse{UnavailableNames: request.Names}, nil
+}
+
 func (c *fencedCluster) ChangeAttachments(_ context.Context, change *epochvolv1.AttachmentChange) (uint64, error) {
 	c.volume.Attachments = slices.DeleteFunc(c.volume.Attachments, func(attachment *epochvolv1.Attachment) bool {
 		return slices.Contains(change.RemovedIds, attachment.Id)
@@ -88,6 +93,13 @@ func TestForcedDeletionFollowsFence(t *testing.T) {
 		if actual := (result{len(events.Items), len(f.volume.Attachments) == 0, len(pods.Items) == 0}); actual != step.expected {
 			t.Errorf("%s: the result is %+v, expected %+v", name, actual, step.expected)
 		}
+	}
+}
+
+func TestListingKeepsUnavailableNames(t *testing.T) {
+	volumes, names := (&Controller{cluster: &fencedCluster{}}).listVolumes(t.Context(), newFixture().state)
+	if len(volumes) > 0 || !slices.Equal(names, []string{"db"}) {
+		t.Errorf("volumes=%v unavailableNames=%v, expected only the name db", volumes, names)
 	}
 }
 

@@ -100,17 +100,30 @@ func (t *leaseTracker) getStates(now time.Time) map[string]leaseState {
 	return states
 }
 
-// isNodeSilent is false while no node renews its Lease, because the fault may be the control plane's.
-func (s *state) isNodeSilent(name string) bool {
-	if s.leases[name] != leaseSilent {
-		return false
-	}
-	for _, other := range s.leases {
-		if other == leaseStable {
-			return true
+// hasRenewingMajority reports whether at least half of the nodes have a stable Lease. Otherwise the
+// fault is probably the control plane's. A region can be lost whatever its size, so the largest one
+// without a stable Lease is not counted.
+func (s *state) hasRenewingMajority() bool {
+	nodeCounts, hasStableLease := map[string]int{}, map[string]bool{}
+	stableCount, lostCount := 0, 0
+	for name := range s.nodes {
+		region := s.getNodeRegion(name)
+		nodeCounts[region]++
+		if s.leases[name] == leaseStable {
+			hasStableLease[region] = true
+			stableCount++
 		}
 	}
-	return false
+	for region, nodeCount := range nodeCounts {
+		if !hasStableLease[region] {
+			lostCount = max(lostCount, nodeCount)
+		}
+	}
+	return stableCount > 0 && 2*stableCount >= len(s.nodes)-lostCount
+}
+
+func (s *state) isNodeSilent(name string) bool {
+	return s.leases[name] == leaseSilent && s.isSilenceCredible
 }
 
 // isNodeLost also requires that Kubernetes has marked the node unreachable, or has deleted it.

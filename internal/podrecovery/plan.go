@@ -84,7 +84,9 @@ type planner struct {
 	actions []action
 }
 
-func planActions(s *state) []action {
+func planActions(observed *state) []action {
+	s := new(*observed) // The webhook reads observed.
+	s.isSilenceCredible = s.hasRenewingMajority()
 	p := &planner{state: s, users: map[csi.Handle][]*corev1.Pod{}}
 	volumesByPod := make([][]podVolume, len(s.pods))
 	for index, pod := range s.pods {
@@ -256,7 +258,12 @@ func (p *planner) planForcedDeletion(pod *corev1.Pod, volumes []podVolume, cause
 		message: cause + ". Fencing the node, and then deleting the pod",
 	}
 	for _, used := range volumes {
-		if used.volume == nil {
+		if used.volume == nil && slices.Contains(p.unavailableNames, used.handle.Name) {
+			message := fmt.Sprintf("%s. The node cannot be fenced while the controllers lack the record of volume %s", cause, used.handle.Name)
+			p.actions = append(p.actions, action{kind: actionWarn, delay: delay, pod: pod, message: message})
+			return
+		}
+		if used.volume == nil { // It is deleted, or not yet created.
 			continue
 		}
 		planned, isPermitted := p.planFence(nodeName, used.persistentVolume, used.volume)

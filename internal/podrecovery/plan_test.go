@@ -93,6 +93,15 @@ func (f *fixture) addClaim(name, handle string) corev1.VolumeSource {
 	return corev1.VolumeSource{PersistentVolumeClaim: &corev1.PersistentVolumeClaimVolumeSource{ClaimName: name}}
 }
 
+// addNodes adds count nodes to region.
+func (f *fixture) addNodes(region string, count int, lease leaseState) {
+	for range count {
+		name := fmt.Sprint("node-", len(f.nodes))
+		f.leases[name], f.nodes[name] = lease, f.nodes["west"].DeepCopy()
+		f.nodes[name].Labels[corev1.LabelTopologyRegion] = region
+	}
+}
+
 var changes = map[string]func(*fixture){
 	"failover":      func(f *fixture) { f.volume.Generation, f.volume.Region = 2, "west" },
 	"moved":         func(f *fixture) { f.volume.Region = "west" },
@@ -173,6 +182,7 @@ var changes = map[string]func(*fixture){
 		f.pod.Spec.Volumes = append(f.pod.Spec.Volumes, corev1.Volume{Name: "log", VolumeSource: f.addClaim("log", "log/2")})
 	},
 	"sibling-released": func(f *fixture) { f.volumes[csi.Handle{Name: "log", ID: "2"}].Attachments = nil },
+	"sibling-deleted":  func(f *fixture) { delete(f.volumes, csi.Handle{Name: "log", ID: "2"}) },
 	"alias":            func(f *fixture) { f.pod.Spec.Volumes[0].VolumeSource = f.addClaim("alias", "db/1") },
 	"other-claim":      func(f *fixture) { f.persistentVolume.Spec.ClaimRef.Namespace = "bank" },
 	"no-pod":           func(f *fixture) { f.pods = nil },
@@ -183,6 +193,16 @@ var changes = map[string]func(*fixture){
 	"no-force": func(f *fixture) {
 		f.persistentVolume.Spec.CSI.VolumeAttributes = map[string]string{csi.ForcePodDeletionParameter: "false"}
 	},
+	"unlisted": func(f *fixture) { clear(f.volumes); f.unavailableNames = []string{"db"} },
+	"sibling-unlisted": func(f *fixture) {
+		delete(f.volumes, csi.Handle{Name: "log", ID: "2"})
+		f.unavailableNames = []string{"log"}
+	},
+	"large-silent-east":  func(f *fixture) { f.addNodes("east", 9, leaseSilent) },
+	"silent-west-node":   func(f *fixture) { f.addNodes("west", 1, leaseSilent) },
+	"returned-west-node": func(f *fixture) { f.addNodes("west", 1, leaseRenewed) },
+	"stable-east-node":   func(f *fixture) { f.addNodes("east", 1, leaseStable) },
+	"silent-north":       func(f *fixture) { f.addNodes("north", 2, leaseSilent) },
 	"released": func(f *fixture) {
 		f.persistentVolume.Status.Phase = corev1.VolumeReleased
 		f.persistentVolume.Spec.PersistentVolumeReclaimPolicy = corev1.PersistentVolumeReclaimDelete
@@ -281,6 +301,21 @@ func TestPlanActions(t *testing.T) {
 		"failover sibling":                        "delete, warn after 30s",
 		"failover sibling sibling-released":       "delete, force-delete fencing east fencing east after 30s",
 		"failover sibling east-silent":            "force-delete fencing east fencing east",
+
+		// A volume that the listing omits as unavailable may still accept the node's writes.
+		"east-silent east-unknown unlisted": "warn",
+		"failover sibling sibling-unlisted": "delete, warn after 30s",
+		"failover sibling sibling-deleted":  "delete, force-delete fencing east after 30s",
+
+		// Apart from one lost region, half of the nodes must reach the API server.
+		"east-silent east-unknown large-silent-east":                     "force-delete fencing east",
+		"east-silent east-unknown large-silent-east silent-west-node":    "force-delete fencing east",
+		"east-silent east-unknown large-silent-east silent-north":        "",
+		"east-silent east-unknown large-silent-east stable-east-node":    "",
+		"east-silent east-unknown silent-west-node silent-west-node":     "",
+		"east-silent east-unknown returned-west-node returned-west-node": "",
+		"on-west east-silent silent-west-node silent-west-node":          "warn after 30s",
+		"failover east-silent silent-west-node silent-west-node":         "delete, force-delete fencing east after 30s",
 
 		// The pod may have completed.
 		"detached job":                          "delete after 30s, force-delete fencing east after 1m0s",

@@ -68,6 +68,10 @@ type state struct {
 	webhookStartTime time.Time
 	// volumes was listed after the other fields were read. It is nil if no epochvol controller has answered.
 	volumes map[csi.Handle]*epochvolv1.Volume
+	// unavailableNames are omitted from volumes, although their volumes may exist and accept writes.
+	unavailableNames []string
+	// isSilenceCredible is the result of hasRenewingMajority. Only planActions sets it.
+	isSilenceCredible bool
 }
 
 // podVolume is one epochvol claim that a container of a pod uses.

@@ -3,13 +3,22 @@ package e2e_test
 import (
 	"context"
 	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path"
+	"slices"
+	"sync/atomic"
 	"testing"
 
+	"connectrpc.com/connect"
 	spec "github.com/container-storage-interface/spec/lib/go/csi"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/client"
 	"github.com/epochvol/epochvol/internal/csi"
 )
 
@@ -96,5 +105,56 @@ func TestCSIRestoresNoLaterSnapshotOfSameName(t *testing.T) {
 	c.runLocal("resume", sibling.Node, sibling.MirrorNode)
 	if err := <-results; status.Code(err) != codes.NotFound {
 		t.Errorf("the restore of a replaced snapshot returned %v, expected %s", err, codes.NotFound)
+	}
+}
+
+// openInterceptedClient returns a client that calls intercept with the name of each procedure before it sends the call.
+func (c *testCluster) openInterceptedClient(intercept func(procedure string)) *client.Client {
+	direct := *c.config
+	direct.Emulation, direct.Controllers = nil, slices.Clone(direct.Controllers[:1])
+	target := &url.URL{Scheme: "http", Host: direct.Controllers[0].APIAddress}
+	server := httptest.NewUnstartedServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		intercept(path.Base(request.In.URL.Path))
+		request.SetURL(target)
+	}})
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetHTTP1(true)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	c.t.Cleanup(server.Close)
+	direct.Controllers[0].APIAddress = server.Listener.Addr().String()
+	intercepted, err := client.NewClient(&direct)
+	requireSuccess(c.t, err)
+	c.t.Cleanup(intercepted.Close)
+	return intercepted
+}
+
+// The volume is replaced after the driver has compared its ID, and before the driver's change arrives.
+func TestCSIChangesNoLaterVolumeOfSameName(t *testing.T) {
+	c := startCluster(t, "--nodes-per-region", "1")
+	c.createVolume("db", "16MiB", "east")
+	var replacementCount atomic.Int32
+	controller := csi.NewController(c.openInterceptedClient(func(procedure string) {
+		if procedure == "ResizeVolume" || procedure == "CreateSnapshot" {
+			c.runCommand("volume", "delete", "db", "--yes")
+			c.createVolume("db", "16MiB", "east")
+			replacementCount.Add(1)
+		}
+	}), getOrdersGroup, listNoAttributes)
+
+	_, err := controller.ControllerExpandVolume(t.Context(), &spec.ControllerExpandVolumeRequest{
+		VolumeId: csi.GetHandle(c.getVolume("db")).String(), CapacityRange: &spec.CapacityRange{RequiredBytes: 32 * mebibyte},
+	})
+	if sizeBytes := c.getVolume("db").SizeBytes; connect.CodeOf(err) != connect.CodeNotFound || sizeBytes != 16*mebibyte {
+		t.Errorf("the expansion returned %v and left sizeBytes=%d, expected not_found and 16 MiB", err, sizeBytes)
+	}
+	_, err = controller.CreateSnapshot(t.Context(), &spec.CreateSnapshotRequest{
+		Name: "nightly", SourceVolumeId: csi.GetHandle(c.getVolume("db")).String(),
+	})
+	listing, listingErr := controller.ListSnapshots(t.Context(), &spec.ListSnapshotsRequest{})
+	requireSuccess(t, listingErr)
+	if connect.CodeOf(err) != connect.CodeNotFound || len(listing.Entries) > 0 || replacementCount.Load() < 2 {
+		t.Errorf("after %d replacements the snapshot returned %v and left {%v}, expected not_found and no snapshot",
+			replacementCount.Load(), err, listing)
 	}
 }

@@ -5261,6 +5261,22 @@
     - file: internal/node/control.go
       old: "i.network.GetCredentials().GetReloadFailure()"
       new: "\"\""
+- name: setup-accepts-unmounted-mount-point
+  rule: Setup refuses a mount_point at which no disk is mounted
+  package: ./internal/hostsetup
+  test: TestUnmountedMountPointIsRefused
+  edits:
+    - file: internal/hostsetup/disks.go
+      old: "case disk.deviceID == parent.deviceID && path != \"/\":"
+      new: "case false && disk.deviceID == parent.deviceID:"
+- name: setup-accepts-directory-beside-mount-point
+  rule: Setup refuses a data directory that is not on the disk of its mount_point
+  package: ./internal/hostsetup
+  test: TestUnmountedMountPointIsRefused
+  edits:
+    - file: internal/hostsetup/disks.go
+      old: "case disk.deviceID != found.deviceID:"
+      new: "case false:"
 - name: setup-accepts-unmounted-disk
   rule: Setup refuses a disk's directory on the root filesystem
   package: ./internal/hostsetup
@@ -5283,8 +5299,40 @@
   test: TestPlanActions
   edits:
     - file: internal/podrecovery/nodes.go
-      old: "if other == leaseStable {"
-      new: "if other != leaseSilent {"
+      old: "if s.leases[name] == leaseStable {"
+      new: "if s.leases[name] != leaseSilent {"
+- name: recovery-deletes-pod-of-unlisted-volume
+  rule: A pod is not force-deleted while one of its volumes cannot be fenced
+  package: ./internal/podrecovery
+  test: TestPlanActions
+  edits:
+    - file: internal/podrecovery/plan.go
+      old: "used.volume == nil && slices.Contains(p.unavailableNames, used.handle.Name)"
+      new: "false"
+- name: one-lease-fences-all-nodes
+  rule: No node counts as silent while most nodes outside one region are
+  package: ./internal/podrecovery
+  test: TestPlanActions
+  edits:
+    - file: internal/podrecovery/nodes.go
+      old: "2*stableCount >= len(s.nodes)-lostCount"
+      new: "lostCount >= 0"
+- name: csi-grows-later-volume
+  rule: ControllerExpandVolume changes only the volume with the ID of its handle
+  package: ./test/e2e
+  test: TestCSIChangesNoLaterVolumeOfSameName
+  edits:
+    - file: internal/csi/controller.go
+      old: "VolumeId: volume.Id, SizeBytes"
+      new: "SizeBytes"
+- name: csi-snapshots-later-volume
+  rule: CreateSnapshot covers only the volume with the ID of its handle
+  package: ./test/e2e
+  test: TestCSIChangesNoLaterVolumeOfSameName
+  edits:
+    - file: internal/csi/snapshots.go
+      old: "VolumeId: volume.Id, Name"
+      new: "Name"
 - name: recovery-fences-foreign-host
   rule: The recovery controller fences no host outside its Kubernetes cluster
   package: ./internal/podrecovery

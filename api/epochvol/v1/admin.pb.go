@@ -1714,7 +1714,9 @@ type ResizeVolumeRequest struct {
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	SizeBytes uint64                 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// A random value that the caller keeps across retries of one request.
-	RequestId     uint64 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId uint64 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Volume.id, or empty for any. Another ID is the error `not_found`.
+	VolumeId      string `protobuf:"bytes,4,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1768,6 +1770,13 @@ func (x *ResizeVolumeRequest) GetRequestId() uint64 {
 		return x.RequestId
 	}
 	return 0
+}
+
+func (x *ResizeVolumeRequest) GetVolumeId() string {
+	if x != nil {
+		return x.VolumeId
+	}
+	return ""
 }
 
 type ResizeVolumeResponse struct {
@@ -4260,9 +4269,11 @@ func (x *Snapshot) GetRequiresId() bool {
 type CreateSnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A random value that the caller keeps across retries of one request.
-	RequestId     uint64 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Target        string `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
-	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	RequestId uint64 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Target    string `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
+	Name      string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// If not empty, target must name the volume with this Volume.id, or the result is `not_found`.
+	VolumeId      string `protobuf:"bytes,4,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4314,6 +4325,13 @@ func (x *CreateSnapshotRequest) GetTarget() string {
 func (x *CreateSnapshotRequest) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *CreateSnapshotRequest) GetVolumeId() string {
+	if x != nil {
+		return x.VolumeId
 	}
 	return ""
 }
@@ -6179,13 +6197,14 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\vSnapshotIds\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\"<\n" +
 	"\x15DeleteVolumesResponse\x12#\n" +
-	"\rskipped_names\x18\x01 \x03(\tR\fskippedNames\"g\n" +
+	"\rskipped_names\x18\x01 \x03(\tR\fskippedNames\"\x84\x01\n" +
 	"\x13ResizeVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\x04R\trequestId\"2\n" +
+	"request_id\x18\x03 \x01(\x04R\trequestId\x12\x1b\n" +
+	"\tvolume_id\x18\x04 \x01(\tR\bvolumeId\"2\n" +
 	"\x14ResizeVolumeResponse\x12\x1a\n" +
 	"\bwarnings\x18\x01 \x03(\tR\bwarnings\")\n" +
 	"\x13VerifyVolumeRequest\x12\x12\n" +
@@ -6429,12 +6448,13 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\ris_uncompared\x18\f \x01(\bR\fisUncompared\x12\x1f\n" +
 	"\vrequires_id\x18\n" +
 	" \x01(\bR\n" +
-	"requiresId\"b\n" +
+	"requiresId\"\x7f\n" +
 	"\x15CreateSnapshotRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\"(\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1b\n" +
+	"\tvolume_id\x18\x04 \x01(\tR\bvolumeId\"(\n" +
 	"\x16CreateSnapshotResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\".\n" +
 	"\x14ListSnapshotsRequest\x12\x16\n" +
