@@ -1,0 +1,60 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/test/knownissue"
+)
+
+func checkDuration(name string, actual, limit time.Duration) error {
+	if actual > limit {
+		return fmt.Errorf("the %s took %s, expected at most %s", name, actual, limit)
+	}
+	return nil
+}
+
+// Neither node is slower than its peer, so neither gets a verdict.
+func TestOverloadedMirrorTakesOverInTime(t *testing.T) {
+	runScenario(t, 2, untilEnd, func(c *scenario) {
+		c.selectLargeVolume(0)
+		mirror := c.waitUntilMirrorComplete()
+		c.markRegionImpaired(east, time.Minute)
+		for _, n := range []*node{c.owner, mirror} {
+			c.limitCPU(n.instance.process, 12*time.Millisecond, 20*time.Millisecond, untilEnd)
+			c.addDelayFor(&n.instance.diskDelay, 400*time.Millisecond, untilEnd)
+		}
+		c.startClosedLoop(c.connection, 32, 3*time.Second)
+		c.task.SleepFor(2 * time.Second)
+		startTime := c.now
+		c.requireSuccess(c.checkOwnerCrash(10 * time.Second))
+		knownissue.ExpectFailure(t, "A takeover is slow on an overloaded mirror",
+			checkDuration("takeover", c.now-startTime, promisedTakeoverTime), "the takeover took")
+	})
+}
+
+// backfillRate scales the fleet's case, in which a loaded node copied gigabytes for its next mirrors.
+func TestFailbackWithoutAFormerMirrorsCopyEndsInTime(t *testing.T) {
+	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
+		c.backfillRate = 48 << 10
+		c.selectLargeVolume(0)
+		c.failOverAndWrite()
+		for offset := uint64(0); offset < largeVolumeBlockCount*store.BlockSizeBytes; offset += 1 << 20 {
+			c.requireSuccess(c.awaitOperation(c.task, c.submitRequest(c.connection, nbd.Request{Command: nbd.CommandWrite, Offset: offset, Length: 1 << 20})))
+		}
+		c.repairCluster()
+		startTime := c.now
+		c.requestFailback()
+		c.requireSuccess(c.pollCheck(5*time.Minute, func() error {
+			if region := c.group.record.Owner.Region; region != regionNames[east] {
+				return fmt.Errorf("the owner is in %s, expected %s", region, regionNames[east])
+			}
+			return nil
+		}))
+		knownissue.ExpectFailure(t, "A failback waits for whole copies of its mirrors",
+			checkDuration("failback", c.now-startTime, time.Minute), "the failback took")
+	})
+}
