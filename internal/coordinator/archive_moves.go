@@ -51,9 +51,14 @@ func (c *Coordinator) isArchiveNodeLeaving(n *node) bool {
 	return n.record.IsDraining || c.isDownForRebuildDelay(n)
 }
 
+// isDownForRebuildDelay also counts the time for which the region of n has been failed.
 func (c *Coordinator) isDownForRebuildDelay(n *node) bool {
 	now := c.getTime()
-	return !n.isUp(now) && c.getDowntime(n, now) >= c.options.Cluster.Timeouts.RebuildDelay
+	downtime := c.getDowntime(n, now)
+	if n.region.isFailed() {
+		downtime = now - max(n.lastUpTime, c.observationStart, n.region.changeTime)
+	}
+	return !n.isUp(now) && downtime >= c.options.Cluster.Timeouts.RebuildDelay
 }
 
 // findArchiveSource returns a reachable node that has the report's lost writes, or nil.

@@ -27,3 +27,5 @@ As with the volume itself, a snapshot's name is unchanged between the promotion 
 **Cost.** No clone until the former owner has returned or is abandoned, and one full backup unless it matches.
 
 **Tests.** `TestUncomparedOwnerIsClonedOnlyAfterItHasMatched`, `TestEachChangeOfDivergentContentReplacesSnapshotIDs`, `TestBasesAreTheEarlierSnapshotsOfTheVolume` and `TestSnapshotHandleOutlastsAChangeOfTheID`.
+
+**The scripts that showed it** now end with status 2, a timeout of their setup. They wait for the uncompared standby to take over, which it [no longer does by itself](uncompared-standby-takes-over-silently.md). With `volume promote` added at that step, both pass on real processes: the clone is refused, and so is the snapshot's former export name.

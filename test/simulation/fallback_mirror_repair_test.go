@@ -2,8 +2,6 @@ package simulation
 
 import (
 	"bytes"
-	"errors"
-	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +9,6 @@ import (
 	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/internal/wire"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 func (c *scenario) requireInheritedVictim(expected []byte) {
@@ -146,16 +143,13 @@ func TestDrainOfFirstOwnerEndsWhileHoldersRegionIsFailed(t *testing.T) {
 		c.cluster.Timeouts.RebuildDelay = 30 * time.Second
 		c.task.SleepFor(2 * c.cluster.Timeouts.RebuildDelay)
 		c.requireInheritedVictim(data)
-		var err error
 		if status := c.fetchNodeStatus(c.owner); status.LostWriteListCount > 0 {
-			if !strings.Contains(status.BlockedReason, backup.name) {
-				c.reportFailure("the first owner's status is {%v}, expected a wait for node %s", status, backup.name)
-			}
-			err = errors.New(status.BlockedReason)
+			c.reportFailure("the first owner's status is {%v}, expected no list of lost writes", status)
 		}
-		knownissue.ExpectFailure(t, "A former mirror's drain waits for a failed region", err,
-			"its lost writes must first be compared")
-		c.repairCluster()
-		c.waitUntilTrue("the drain has ended", func() bool { return c.fetchNodeStatus(c.owner).LostWriteListCount == 0 })
+		for _, holder := range c.group.record.FindReport(3).ListArchiveHolders() {
+			if holder.Node == backup.name {
+				c.reportFailure("node %s still counts as a holder, expected a new copy outside its region", backup.name)
+			}
+		}
 	})
 }
