@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -16,35 +17,62 @@ import (
 	"k8s.io/client-go/kubernetes/scheme"
 )
 
-// A container that uses a device cannot end while the device has no server, and would so keep the next
-// server from starting.
-func TestDeviceServerHasItsOwnPod(t *testing.T) {
+// readPodTemplates returns that of each DaemonSet and Deployment, by its name.
+func readPodTemplates(t *testing.T) map[string]corev1.PodTemplateSpec {
 	paths, err := filepath.Glob("../../packaging/kubernetes/*.yaml")
 	if err != nil {
 		t.Fatal(err)
 	}
-	isServer := func(container corev1.Container) bool { return slices.Contains(container.Command, "serve") }
-	var serverPods []corev1.PodSpec
+	templates := map[string]corev1.PodTemplateSpec{}
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
 		if err != nil {
 			t.Fatal(err)
 		}
 		for document := range strings.SplitSeq(string(content), "\n---\n") {
-			if !strings.Contains(document, "\nkind: DaemonSet\n") {
+			if !strings.Contains(document, "apiVersion: apps/v1\n") {
 				continue
 			}
-			var daemonSet appsv1.DaemonSet
-			if _, _, err := scheme.Codecs.UniversalDeserializer().Decode([]byte(document), nil, &daemonSet); err != nil {
-				t.Fatalf("decode %s: %v", path, err)
-			}
-			if pod := daemonSet.Spec.Template.Spec; slices.ContainsFunc(pod.Containers, isServer) {
-				serverPods = append(serverPods, pod)
+			decoded, _, err := scheme.Codecs.UniversalDeserializer().Decode([]byte(document), nil, nil)
+			switch workload := decoded.(type) {
+			case *appsv1.DaemonSet:
+				templates[workload.Name] = workload.Spec.Template
+			case *appsv1.Deployment:
+				templates[workload.Name] = workload.Spec.Template
+			default:
+				t.Fatalf("%s has a %T (error: %v), expected a DaemonSet or a Deployment", path, decoded, err)
 			}
 		}
 	}
+	return templates
+}
+
+// The image's tag has no version, so `kubectl apply` replaces only the pods whose template has changed.
+func TestEachReleaseChangesEveryPodTemplate(t *testing.T) {
+	changelog, err := os.ReadFile("../../CHANGELOG.md")
+	match, templates := regexp.MustCompile(`The previous release is commit (\w+)`).FindSubmatch(changelog), readPodTemplates(t)
+	if match == nil || len(templates) < 4 {
+		t.Fatalf("match=%q templateCount=%d err=%v, expected the previous release and 4 templates", match, len(templates), err)
+	}
+	for name, template := range templates {
+		if actual := template.Annotations["csi.epochvol.io/previous-release"]; actual != string(match[1]) {
+			t.Errorf("the pods of %s have previous-release=%q, expected %s as in CHANGELOG.md", name, actual, match[1])
+		}
+	}
+}
+
+// A container that uses a device cannot end while the device has no server, and would so keep the next
+// server from starting.
+func TestDeviceServerHasItsOwnPod(t *testing.T) {
+	isServer := func(container corev1.Container) bool { return slices.Contains(container.Command, "serve") }
+	var serverPods []corev1.PodSpec
+	for _, template := range readPodTemplates(t) {
+		if slices.ContainsFunc(template.Spec.Containers, isServer) {
+			serverPods = append(serverPods, template.Spec)
+		}
+	}
 	if len(serverPods) != 1 {
-		t.Fatalf("%d DaemonSets run `attachment serve`, expected 1", len(serverPods))
+		t.Fatalf("%d workloads run `attachment serve`, expected 1", len(serverPods))
 	}
 	if pod := serverPods[0]; len(pod.Containers) != 1 || !pod.HostPID {
 		t.Errorf("the pod of `attachment serve` has %d containers and hostPID=%t, expected 1 and true", len(pod.Containers), pod.HostPID)

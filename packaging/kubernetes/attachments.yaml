@@ -6,7 +6,9 @@ metadata: {name: epochvol-attachments, namespace: epochvol}
 spec:
   selector: {matchLabels: {app: epochvol-attachments}}
   template:
-    metadata: {labels: {app: epochvol-attachments}}
+    metadata:
+      labels: {app: epochvol-attachments}
+      annotations: {csi.epochvol.io/previous-release: 77829a80} # Each release replaces the pods, also under the same image tag.
     spec:
       hostNetwork: true # An attachment can be resumed only in its own network namespace.
       hostPID: true # The first process of a PID namespace cannot end before a child that waits for a device.

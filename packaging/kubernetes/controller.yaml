@@ -41,7 +41,9 @@ spec:
   replicas: 3
   selector: {matchLabels: {app: epochvol-controller}}
   template:
-    metadata: {labels: {app: epochvol-controller}}
+    metadata:
+      labels: {app: epochvol-controller}
+      annotations: {csi.epochvol.io/previous-release: 77829a80} # Each release replaces the pods, also under the same image tag.
     spec:
       serviceAccountName: epochvol-controller
       priorityClassName: system-cluster-critical

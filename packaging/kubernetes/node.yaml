@@ -5,7 +5,9 @@ metadata: {name: epochvol-node, namespace: epochvol}
 spec:
   selector: {matchLabels: {app: epochvol-node}}
   template:
-    metadata: {labels: {app: epochvol-node}}
+    metadata:
+      labels: {app: epochvol-node}
+      annotations: {csi.epochvol.io/previous-release: 77829a80} # Each release replaces the pods, also under the same image tag.
     spec:
       hostNetwork: true # The plugin starts before the node's pod network.
       priorityClassName: system-node-critical

@@ -67,7 +67,9 @@ spec:
   replicas: 3
   selector: {matchLabels: {app: epochvol-recovery}}
   template:
-    metadata: {labels: {app: epochvol-recovery}}
+    metadata:
+      labels: {app: epochvol-recovery}
+      annotations: {csi.epochvol.io/previous-release: 77829a80} # Each release replaces the pods, also under the same image tag.
     spec:
       serviceAccountName: epochvol-recovery
       priorityClassName: system-cluster-critical
