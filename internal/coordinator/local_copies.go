@@ -48,17 +48,23 @@ type copySearch struct {
 
 // getResults returns the answers of the first copy and of the counted mirror. Each may be nil.
 func (s *copySearch) getResults() (replica, mirror *wire.SealResult) {
-	counted := s.record.FindCountedFollower(wire.Role_ROLE_MIRROR)
-	return s.results[s.copies[0].Member.Node], s.results[counted.Member.Node]
+	return s.results[s.copies[0].Member.Node], s.getMirrorResult()
+}
+
+func (s *copySearch) getMirrorResult() *wire.SealResult {
+	return s.results[s.record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember().GetNode()]
 }
 
 func (s *copySearch) isFirstCopyPromotable() bool {
 	replica, mirror := s.getResults()
-	return len(replica.GetRanges()) > 0 && mirror.GetIsMirrorSynchronized() && canTakeOver(s.copies[0], replica)
+	return len(replica.GetRanges()) > 0 && !replica.IsVolatile && mirror.GetIsMirrorSynchronized() && canTakeOver(s.copies[0], replica)
 }
 
-// lacksConfirmedWrites reports whether the first copy needs more than the counted mirror's tail.
+// lacksConfirmedWrites reports whether there is a first copy, and it needs more than the counted mirror's tail.
 func (s *copySearch) lacksConfirmedWrites() bool {
+	if len(s.copies) == 0 {
+		return false
+	}
 	replica, mirror := s.getResults()
 	return wire.GetChainEnd(replica.Ranges) < max(replica.Horizon, mirror.Horizon)
 }
@@ -70,24 +76,25 @@ func (c *Coordinator) runCopySearches(task *eventloop.Task, searches []*copySear
 		var pending []*copySearch
 		for _, s := range searches {
 			if len(s.copies) > 0 && !s.isFirstCopyPromotable() {
-				s.copies = s.copies[1:]
-				pending = append(pending, s)
+				if s.copies = s.copies[1:]; len(s.copies) > 0 {
+					pending = append(pending, s)
+				}
 			}
 		}
 		searches = pending
 	}
 }
 
-// previewFirstCopies asks each search's first copy and its counted mirror, with one call to each node.
+// previewFirstCopies asks each search's first copy, if any, and its counted mirror, with one call to each node.
 func (c *Coordinator) previewFirstCopies(task *eventloop.Task, searches []*copySearch) {
 	var batches nodeBatches[*copySearch]
 	for _, s := range searches {
-		if len(s.copies) == 0 {
-			continue
+		followers := []*wire.Follower{s.record.FindCountedFollower(wire.Role_ROLE_MIRROR)}
+		if len(s.copies) > 0 && s.copies[0] != followers[0] {
+			followers = []*wire.Follower{s.copies[0], followers[0]}
 		}
-		counted := s.record.FindCountedFollower(wire.Role_ROLE_MIRROR)
-		for _, follower := range slices.Compact([]*wire.Follower{s.copies[0], counted}) {
-			if n := c.findStore(follower.Member); n != nil {
+		for _, follower := range followers {
+			if n := c.findStore(follower.GetMember()); n != nil {
 				batches.addItem(n, s)
 			}
 		}
@@ -97,7 +104,9 @@ func (c *Coordinator) previewFirstCopies(task *eventloop.Task, searches []*copyS
 		for _, s := range items {
 			request.Records = append(request.Records, s.record)
 		}
-		for index, result := range c.callSeal(task, n, request, getSealTimeout(request)) {
+		timeout := getSealTimeout(request)
+		request.VolatileTimeoutNanoseconds = int64(timeout)
+		for index, result := range c.callSeal(task, n, request, timeout+volatileReplyMargin) {
 			items[index].results[n.record.Name] = result
 		}
 	})

@@ -123,20 +123,20 @@ func (c *Coordinator) needsPromotion(g *group, cause recoveryCause, now time.Dur
 }
 
 // findPromotionTarget returns the local copy's node if g needs a promotion, every remote follower can
-// be sealed, and one hears that node. Otherwise it returns nil, as it does when the region is lost.
+// be sealed, and one hears that node. It also returns a stalled mirror's node, whose tail a remote copy can
+// fetch. Otherwise it returns nil, as it does when the region is lost.
 func (c *Coordinator) findPromotionTarget(g *group, cause recoveryCause, now time.Duration) *node {
-	if now < g.promotionRetryTime || !c.needsPromotion(g, cause, now) {
+	if now < g.promotionRetryTime || !c.needsPromotion(g, cause, now) || len(c.listBlockingFollowers(g.record, now)) > 0 {
 		return nil
 	}
 	copies := c.listLocalCopies(g.record, now)
 	if len(copies) == 0 {
-		return nil
+		return c.findStalledMirror(g.record, now)
 	}
-	mirror := c.findStore(copies[0].Member)
-	if len(c.listBlockingFollowers(g.record, now)) > 0 || !c.canObtainLease(g.record, mirror, now) {
-		return nil
+	if mirror := c.findStore(copies[0].Member); c.canObtainLease(g.record, mirror, now) {
+		return mirror
 	}
-	return mirror
+	return nil
 }
 
 // startPromotions runs one task for each mirror's node, so that a slow one delays only its groups.
@@ -165,14 +165,20 @@ func (c *Coordinator) promoteMirrors(task *eventloop.Task, groups []*group) {
 	for index, g := range groups {
 		g.isBusy = false
 		g.promotionRetryTime = now + retryInterval
-		if search := searches[index]; g.record == search.record && len(search.copies) > 0 {
-			r := c.newRecovery(g, causeSilentOwner)
-			r.report.Reason, r.localCopy = string(causeNodeLoss), search.copies[0]
-			if search.lacksConfirmedWrites() && c.hasFormatVersion(prefetchFormatVersion) {
-				behind = append(behind, r)
-			} else {
-				ready = append(ready, r)
-			}
+		search := searches[index]
+		isBypassDue := isStalledMirror(search.getMirrorResult()) && c.mayBypassMirror(search.record, now)
+		if g.record != search.record || len(search.copies) == 0 && !isBypassDue {
+			continue
+		}
+		r := c.newRecovery(g, causeSilentOwner)
+		r.report.Reason = string(causeNodeLoss)
+		if len(search.copies) > 0 {
+			r.localCopy = search.copies[0]
+		}
+		if search.lacksConfirmedWrites() && c.hasFormatVersion(prefetchFormatVersion) {
+			behind = append(behind, r)
+		} else {
+			ready = append(ready, r)
 		}
 	}
 	c.startPrefetches(behind)

@@ -378,6 +378,8 @@ func (c *Coordinator) chooseCandidate(r *recovery) error {
 	case mirror != nil && (r.cause.prefersMirror() || r.selectsReferenceMirror()):
 		r.candidate = mirror
 		return nil
+	case c.bypassStalledMirror(r):
+		return nil
 	case r.cause.skipsOwnerSeal():
 		return fmt.Errorf("recovery waits for node %s, since its mirror cannot take over", record.Owner.Node)
 	case r.cause == causeNodeLoss && !choice.isLossless:

@@ -30,6 +30,8 @@ const (
 	backlogCommitCount    = 8
 	maxBacklogCommitBytes = 16 << 20
 	maxBacklogCommitTime  = diskStallTimeout / 16
+	// overdueWriteAge tells a mirror whose disk has stopped from one whose seal waits for several commits.
+	overdueWriteAge = diskStallTimeout / 2
 )
 
 // mirrorState is what the mirrors of a node share.
@@ -247,6 +249,7 @@ func (g *group) describeMirror() *wire.SealResult {
 		EndUnixNanoseconds:   replica.EndUnixNanoseconds,
 		IsMirrorSynchronized: isCounted && g.isMirrorSynchronized(),
 		IsMirrorComplete:     g.isMirrorComplete(),
+		IsDiskWriteOverdue:   g.engine.getDiskWriteAge(g.engine.getTime()) >= overdueWriteAge,
 		LargeRecordSequences: g.listLargeTailRecords(), FirstUnansweredSequence: g.getFirstUnanswered(),
 	}
 	if m.start > g.end {

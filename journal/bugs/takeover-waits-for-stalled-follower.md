@@ -9,7 +9,7 @@
 **Fix.** A node answers from memory once its disk has not finished a write for 1.5 s (`replication/volatile_seal.go`). `coordinator/fencing_followers.go` has the one rule of who blocks a recovery.
 
 - A remote follower's answer ends its leases, and bounds what it may have confirmed. The fork must reach that bound from other replicas. The bound raises no floor, since it may not be durable.
-- A mirror's answer lists its tail, which it serves from memory. It cannot own the group, so the standby takes over after `node_timeout`, without loss, as beside a mirror without a copy.
+- A mirror's answer lists its tail, which it serves from memory. It cannot own the group, so a remote copy takes over, without loss.
 
 **A crash removes such a seal,** and a lease covers all groups of an owner. The follower's next process would keep a cut-off old owner in service, with stale reads.
 
@@ -24,8 +24,26 @@ The epoch commits only while the node's record still has the incarnation that an
 
 **A fetch** leaves a stalled source after about 5 s, since that node is silent from 2 s on. The suspected 20 s did not show. But the next attempt needed that node's seal, and now omits it as a source: `TestFetchLeavesAStalledSource` measures a takeover of about 9 s.
 
-**Not done.** Leaving the region at once when the mirror stalls. Disks of a loaded fleet stall for seconds, and the volume would then be away for at least `node_timeout`. That case stays open: `TestTakeoverDoesNotWaitForAStalledMirror` measures 19 s for a stall of 15 s.
+**A stalled mirror** at first still delayed the takeover until `node_timeout`, for fear of moving the volumes of a loaded fleet, whose disks stall for seconds. Now the sealed recovery continues as the one that `node_timeout` would start (`coordinator/stalled_mirror.go`). Four conditions answer that fear.
 
-**Cost.** One more commit of the quorum for the first such recovery of a process, and a directory update of every node. A first attempt gives a slow disk 1.5 s instead of 2 s, and a repeated one the whole time.
+| Condition | Without it |
+|---|---|
+| The mirror's own answer says that one disk write has run for 1 s | A mirror whose seal only waits for several commits would lose its groups. A status can also be outdated, as after a pause of the region |
+| The owner does not report a stalled disk too, or a third node of the region works | A stall of a region's storage would move all its volumes before `region_timeout` |
+| The candidate lacks only the mirror's tail, is compared, and has room | A long fetch would hold the group after the mirror had resumed |
+| The mirror has a copy | A stall would shorten the wait that `--local-copies 1` has chosen |
+
+Waiting until the node reports `disk_hung` was rejected on paper: a stall that begins with the seal would then take over 6 s.
+
+| Real processes, one writer, one run each | Writable after the owner's kill |
+|---|---|
+| Before, the disk hangs at the kill | 30.6 s |
+| It hangs 1.5 s before the kill | 4.0 s |
+| At the kill | 3.7 s |
+| 2.7 s after it | 5.6 s |
+
+No run lost a write. The fleet was not measured again.
+
+**Cost.** One more commit of the quorum for the first such recovery of a process, and a directory update of every node. A first attempt gives a slow disk 1.5 s instead of 2 s, and a repeated one the whole time. A stall of the mirror of 1.5 s during a takeover sends the volume to another region for at least `node_timeout`.
 
 **Tests.** `test/simulation/stalled_recovery_test.go`. Three mutations cover the rules of safety.

@@ -9,8 +9,10 @@ import (
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/wire"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
+
+// promisedHungDiskTime is the documented pause of a takeover that must detect a hung disk.
+const promisedHungDiskTime = 8 * time.Second
 
 // checkTakeoverTime cuts the owner's power, and stalls the disk of the follower with role at the first seal.
 // It expects the next epoch within worstPromotionTime.
@@ -72,12 +74,76 @@ func TestEarlierReleaseIsNotRegisteredAfterAVolatileSeal(t *testing.T) {
 	})
 }
 
-// The error's pattern requires a delay of about the stall's 15 s.
 func TestTakeoverDoesNotWaitForAStalledMirror(t *testing.T) {
 	runScenario(t, 2, time.Minute, func(c *scenario) {
-		knownissue.ExpectFailure(t, "A takeover waits for a mirror whose disk stalls",
-			c.checkTakeoverTime(wire.Role_ROLE_MIRROR, 15*time.Second), `^the takeover took (1[5-9]|2\d)\.`)
+		c.requireSuccess(c.checkTakeoverTime(wire.Role_ROLE_MIRROR, 15*time.Second))
+		c.requireSuccess(c.checkWritableWithin(2 * time.Second))
+		c.requireSameGeneration()
 	})
+}
+
+// The mirror's disk stalls at each phase of the takeover. The last write is only in the mirror's memory and on the owner's disk.
+func TestTakeoverIsTimelyWheneverTheMirrorStalls(t *testing.T) {
+	t.Parallel()
+	for delay := time.Duration(0); delay <= 3*time.Second; delay += 500 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			runScenario(t, 3, defaultRegionTimeout, func(c *scenario) {
+				c.callFaultPercent = 0
+				mirror, epoch := c.waitUntilMirrorComplete(), c.group.record.Epoch
+				c.writeOnlyWithinRegion()
+				c.stopNode(c.owner)
+				c.task.SleepFor(delay)
+				c.incrementFor(&mirror.instance.diskStallCount, untilEnd)
+				c.requireSuccess(c.checkWritableWithin(promisedHungDiskTime - delay))
+				c.requireLostWriteCount(epoch, 0)
+				c.requireSameGeneration()
+			})
+		})
+	}
+}
+
+// Each stall ends before node_timeout and region_timeout, and no remote copy may take over meanwhile.
+func TestStalledMirrorKeepsTheVolumeInItsRegion(t *testing.T) {
+	t.Parallel()
+	for name, injectFault := range map[string]func(*scenario){
+		"all disks of the region stall": func(c *scenario) { c.incrementFor(&c.owner.instance.diskStallCount, 8*time.Second) },
+		"the mirror reports only a backlog": func(c *scenario) {
+			c.network.editResponse = func(_ *node, response *wire.NodeResponse) {
+				for _, result := range response.Seals {
+					result.IsDiskWriteOverdue = false
+				}
+			}
+			c.stopNode(c.owner)
+		},
+		"the standby is down": func(c *scenario) {
+			c.stopNode(c.standby)
+			c.task.SleepFor(settlingTime)
+			c.stopNode(c.owner)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 2, time.Minute, func(c *scenario) {
+				c.callFaultPercent = 0
+				mirror := c.waitUntilMirrorComplete()
+				injectFault(c)
+				c.incrementFor(&mirror.instance.diskStallCount, 8*time.Second)
+				c.task.SleepFor(8 * time.Second)
+				c.requireSuccess(c.checkWritableWithin(promisedTakeoverTime))
+				if region := c.group.record.Owner.Region; region != regionNames[east] {
+					c.reportFailure("the volume has moved to %s", region)
+				}
+			})
+		})
+	}
+}
+
+// writeOnlyWithinRegion acknowledges a write that reaches no remote follower until a recovery fetches it.
+func (c *scenario) writeOnlyWithinRegion() {
+	c.blockSessions(func(from *endpoint) bool {
+		return c.isOwnerSession(from) && from.node.region != from.remote.node.region
+	})
+	c.network.areTailOffersLost = true
+	c.writeBlocks(2)
 }
 
 // The last write is only on the owner's disk and in the mirror's memory. A third node keeps the region alive.
@@ -86,13 +152,9 @@ func TestStandbyTakesOverWithTheTailOfAStalledMirror(t *testing.T) {
 		c.callFaultPercent = 0
 		mirror, epoch := c.waitUntilMirrorComplete(), c.group.record.Epoch
 		c.incrementFor(&mirror.instance.diskStallCount, untilEnd)
-		c.blockSessions(func(from *endpoint) bool {
-			return c.isOwnerSession(from) && from.node.region != from.remote.node.region
-		})
-		c.network.areTailOffersLost = true
-		c.writeBlocks(2)
+		c.writeOnlyWithinRegion()
 		c.stopNode(c.owner)
-		c.requireSuccess(c.checkWritableWithin(c.timeouts.NodeTimeout*10/9 + promisedTakeoverTime)) // A clock may be 10% slow.
+		c.requireSuccess(c.checkWritableWithin(promisedHungDiskTime))
 		c.requireLostWriteCount(epoch, 0)
 		c.requireSameGeneration()
 	})

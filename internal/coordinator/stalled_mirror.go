@@ -1,0 +1,69 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A mirror whose disk stalls cannot replace a silent owner, but it serves its tail from memory. A remote copy
+// then takes over at once, by the recovery that node_timeout would start. The group leaves its region only on the
+// mirror's own answer, since a status can be outdated, and a mirror that is merely busy takes over soon.
+
+// isStalledMirror reports whether result, which may be nil, is that of a mirror whose disk has stopped.
+func isStalledMirror(result *wire.SealResult) bool {
+	return result.GetIsVolatile() && result.IsMirrorSynchronized && result.IsDiskWriteOverdue
+}
+
+// findStalledMirror returns the counted mirror's node if it reports a stalled disk, and mayBypassMirror. Otherwise it returns nil.
+func (c *Coordinator) findStalledMirror(record *wire.GroupRecord, now time.Duration) *node {
+	n := c.findStore(record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember())
+	if !n.canAnswerSeal(now) || !n.status.IsDiskStalled || !c.mayBypassMirror(record, now) {
+		return nil
+	}
+	return n
+}
+
+// mayBypassMirror reports whether a remote copy could replace the counted mirror as the candidate. A group without
+// a local copy waits for node_timeout anyway, and a stall of all disks of a region waits for region_timeout.
+func (c *Coordinator) mayBypassMirror(record *wire.GroupRecord, now time.Duration) bool {
+	owner := c.findStore(record.Owner)
+	if owner == nil || !record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetHoldsCopy() {
+		return false
+	}
+	isOwnerStalled := owner.hasReplied(now) && owner.status.IsDiskStalled
+	mirror := c.findStore(record.FindCountedFollower(wire.Role_ROLE_MIRROR).Member)
+	if isOwnerStalled && !slices.ContainsFunc(owner.region.nodes, func(n *node) bool { return n != mirror && n.isUp(now) }) {
+		return false
+	}
+	return c.canServeAtOnce(record, record.FindCountedFollower(wire.Role_ROLE_STANDBY), now) ||
+		c.canServeAtOnce(record, record.FindFullWitness(), now)
+}
+
+// canServeAtOnce reports whether follower, which may be nil, is a compared copy on a working node of an active region.
+func (c *Coordinator) canServeAtOnce(record *wire.GroupRecord, follower *wire.Follower, now time.Duration) bool {
+	n := c.findStore(follower.GetMember())
+	return n.isUp(now) && n.region.isActive() && !isUnverified(record, follower) && !c.needsComparison(record, follower)
+}
+
+// bypassStalledMirror gives the sealed r a remote candidate if its mirror has stalled, and reports whether it has.
+// That candidate lacks only the mirror's tail, since a longer fetch would keep a mirror that resumes from taking over.
+func (c *Coordinator) bypassStalledMirror(r *recovery) bool {
+	mirror, now := r.findMirror(), c.getTime()
+	if r.cause != causeSilentOwner || mirror == nil || !isStalledMirror(mirror.SealResult) || !c.mayBypassMirror(r.record, now) {
+		return false
+	}
+	remote := *r
+	remote.cause = causeNodeLoss
+	if c.chooseCandidate(&remote) != nil {
+		return false
+	}
+	candidate := remote.candidate
+	if !c.canServeAtOnce(r.record, r.record.FindFollower(candidate.member.Node), now) ||
+		candidate.getCompleteEnd() < mirror.Horizon || !c.hasSpaceToFetch(r, candidate) {
+		return false
+	}
+	*r = remote
+	return true
+}
