@@ -35,6 +35,7 @@ func newNodeCommand(logger *slog.Logger) *cobra.Command {
 		node := csi.NewNode(*nodeName, *directory, logger)
 		spec.RegisterNodeServer(server, node)
 		go node.ReleaseUnusedAttachments(ctx)
+		go node.ReleaseShutDownVolumes(ctx)
 		registration.RegisterRegistrationServer(server, registrar{socketPath: *socketPath, group: group})
 		group.Go(func() error { return serveSockets(ctx, server, *socketPath, *registrationPath) })
 		return group.Wait()

@@ -24,6 +24,8 @@ type mount struct {
 	// filesystemType is empty for a bind mount of the device's file.
 	filesystemType string
 	isReadOnly     bool
+	// These two apply to all mounts of the filesystem.
+	isSuperblockReadOnly, isEmergencyReadOnly bool
 }
 
 func (m mount) isWritable() bool { return !m.isReadOnly }
@@ -42,7 +44,8 @@ func listMounts(isSelected func(mount) bool) (mounts []mount, _ error) {
 func convertMount(entry *mountinfo.Info) mount {
 	converted := mount{
 		path: entry.Mountpoint, sourcePath: entry.Source, filesystemType: entry.FSType,
-		isReadOnly: hasReadOnlyOption(entry.Options),
+		isReadOnly: hasReadOnlyOption(entry.Options), isSuperblockReadOnly: hasReadOnlyOption(entry.VFSOptions),
+		isEmergencyReadOnly: slices.Contains(strings.Split(entry.VFSOptions, ","), "emergency_ro"),
 	}
 	if entry.FSType == "devtmpfs" {
 		// The host's udev can unlink the file of a mapping after the bind mount, which still works.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync"
 
 	spec "github.com/container-storage-interface/spec/lib/go/csi"
 	"golang.org/x/sys/unix"
@@ -24,6 +25,8 @@ type Node struct {
 	logger              *slog.Logger
 	locks               volumeLocks
 	rawDevices          rawDevices
+	// shutDownMounts has, by volume name, the []mount of a device that releaseIfShutDown has removed.
+	shutDownMounts sync.Map
 }
 
 // NewNode returns the service of the node name, on which `attachment serve` uses attachmentDirectory.
@@ -117,6 +120,12 @@ func isReadOnlyRequest(request *spec.NodePublishVolumeRequest) bool {
 }
 
 func (n *Node) mountVolume(ctx context.Context, handle Handle, request *spec.NodePublishVolumeRequest, key []byte) error {
+	if err := n.releaseIfShutDown(ctx, handle.Name); err != nil {
+		return err
+	}
+	if err := n.checkShutDownMountsRemoved(handle.Name); err != nil {
+		return err
+	}
 	attachment, err := n.attachVolume(ctx, handle, key != nil)
 	if err != nil {
 		return err
@@ -194,6 +203,7 @@ func (n *Node) NodeUnpublishVolume(
 	if err := removeMount(request.TargetPath); err != nil {
 		return nil, err
 	}
+	_ = n.checkShutDownMountsRemoved(handle.Name) // It forgets them after the last one.
 	err = retryOperation(ctx, func() error { return n.detachUnusedVolume(ctx, handle) })
 	return &spec.NodeUnpublishVolumeResponse{}, err
 }
