@@ -24,8 +24,6 @@ type mount struct {
 	// filesystemType is empty for a bind mount of the device's file.
 	filesystemType string
 	isReadOnly     bool
-	// These two apply to all mounts of the filesystem.
-	isSuperblockReadOnly, isEmergencyReadOnly bool
 }
 
 func (m mount) isWritable() bool { return !m.isReadOnly }
@@ -44,8 +42,7 @@ func listMounts(isSelected func(mount) bool) (mounts []mount, _ error) {
 func convertMount(entry *mountinfo.Info) mount {
 	converted := mount{
 		path: entry.Mountpoint, sourcePath: entry.Source, filesystemType: entry.FSType,
-		isReadOnly: hasReadOnlyOption(entry.Options), isSuperblockReadOnly: hasReadOnlyOption(entry.VFSOptions),
-		isEmergencyReadOnly: slices.Contains(strings.Split(entry.VFSOptions, ","), "emergency_ro"),
+		isReadOnly: hasReadOnlyOption(entry.Options),
 	}
 	if entry.FSType == "devtmpfs" {
 		// The host's udev can unlink the file of a mapping after the bind mount, which still works.

@@ -102,25 +102,28 @@ func (n *Node) checkShutDownMountsRemoved(name string) error {
 	return nil
 }
 
-// hasShutDown changes nothing, and returns false if it cannot tell.
+// hasShutDown changes no file, and returns false if it cannot tell.
 func (m mount) hasShutDown() bool {
-	var attributes unix.Stat_t
 	switch m.filesystemType {
 	case "xfs":
-		return errors.Is(unix.Stat(m.path, &attributes), unix.EIO) // It reads nothing from the device.
+		return errors.Is(unix.Stat(m.path, new(unix.Stat_t)), unix.EIO) // It reads nothing from the device.
 	case "ext4":
-		// An aborted ext4 becomes read-only in Linux 6.1, fails most calls in 6.12, and gets an option in 6.15.
-		if m.isSuperblockReadOnly && !m.isReadOnly {
-			return unix.Stat(m.path, &attributes) == nil && hasExt4Errors(attributes.Dev)
+		if refusesExt4Attributes(m.path) {
+			return true
 		}
-		return m.isEmergencyReadOnly || refusesExt4Attributes(m.path)
+		// In some kernels, only the start of a transaction shows an aborted journal. The count of errors
+		// spares a healthy filesystem that transaction, and rules out an administrator's read-only remount.
+		return m.isWritable() && hasExt4Errors(m.path) && errors.Is(unix.Removexattr(m.path, probeAttributeName), unix.EROFS)
 	}
 	return false
 }
 
-// hasExt4Errors distinguishes an abort from an administrator's remount.
-func hasExt4Errors(deviceNumber uint64) bool {
-	link, err := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(deviceNumber), unix.Minor(deviceNumber)))
+func hasExt4Errors(path string) bool {
+	var attributes unix.Stat_t
+	if unix.Stat(path, &attributes) != nil {
+		return false
+	}
+	link, err := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(attributes.Dev), unix.Minor(attributes.Dev)))
 	if err != nil {
 		return false
 	}

@@ -5373,6 +5373,14 @@
     - file: internal/podrecovery/fences.go
       old: "if !slices.ContainsFunc(planned, action.requiresSilence) {"
       new: "if true {"
+- name: csi-releases-working-filesystem
+  rule: The node removes the attachment only of a filesystem that can write nothing more
+  package: ./test/e2e
+  test: TestCSIGivesReplacementPodWorkingFilesystem
+  edits:
+    - file: internal/csi/shut_down_filesystems.go
+      old: " && errors.Is(unix.Removexattr(m.path, probeAttributeName), unix.EROFS)"
+      new: ""
 - name: csi-releases-busy-device
   rule: The node plugin releases no volume with a call in progress
   package: ./internal/csi
