@@ -31,13 +31,7 @@ func TestHostListsWritesThatWereUnconfirmedAtItsMachinesCrash(t *testing.T) {
 	})
 	c.waitForVolume("db", "a new generation", func(v *volume) bool { return v.GetGeneration() > 1 })
 	time.Sleep(3 * time.Second) // A host lists its volumes twice a second.
-	checkError := checkReport()
-	response, err := c.openClient().ListFailovers(t.Context(), &epochvolv1.ListFailoversRequest{})
-	requireSuccess(t, err)
-	if checkError == nil && response.GetFailovers()[0].GetMinLostWriteCount() == 0 {
-		t.Skip("the failover has lost no write")
-	}
-	knownissue.ExpectFailure(t, "A crash of a host's machine loses its list of unconfirmed writes", checkError,
+	knownissue.ExpectFailure(t, "A crash of a host's machine loses its list of unconfirmed writes", checkReport(),
 		"writes were acknowledged")
 }
 
@@ -51,7 +45,7 @@ func loseWritesDuringRestart(t *testing.T, stopHost func(*testHost)) (_ *testClu
 	writeText(t, guest, "first")
 	acknowledgedCounts := make(chan uint64, 1)
 	go func() {
-		count := uint64(1)
+		count := uint64(2) // Those of writeText.
 		for guest.WriteData(t.Context(), make([]byte, blockBytes), 0) == nil {
 			count++
 		}
@@ -59,6 +53,7 @@ func loseWritesDuringRestart(t *testing.T, stopHost func(*testHost)) (_ *testClu
 	}()
 	c.waitForVolume("db", "confirmed writes", func(v *volume) bool { return v.GetConfirmedSequence() > 1 })
 	c.runLocal("partition", "east")
+	writeText(t, guest, "only in east") // So the failover always loses a write.
 	c.runLocal("kill", "east")
 	stopHost(host)
 	host.startProcess()
