@@ -13,6 +13,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Latency under packet loss, beside bulk load and through a silent standby](link-states.md)
 - [A budget from the sustained load](load-budget.md)
 - [The loss window through a crash or a move](loss-window-worst-cases.md)
+- [When the second region gets a tail](tail-duplicates.md)
 - [Guaranteed bandwidth](guaranteed-bandwidth.md)
 - [Measuring a young or intermittent load](young-load.md)
 - [Small writes beside a volume's bulk writes](overtaking.md)

@@ -98,6 +98,8 @@ type Engine struct {
 	fencedWrites []unconfirmedWrite
 	// tailOffers holds the unconfirmed logs of the epochs that no owner serves any more.
 	tailOffers []*tailOffer
+	// tailProgress has the names of regions as keys.
+	tailProgress map[string]*regionTailProgress
 	// sealedOwnerEpochs holds the seals that lease grants delivered, also for unknown groups and epochs.
 	sealedOwnerEpochs map[store.GroupID]store.Epoch
 	// sealedCatalogs holds the newest catalog of each group that a lease grant has carried.
@@ -274,6 +276,8 @@ func (e *Engine) runTick() {
 		e.connectToSilentOwners(now)
 		e.sendTailOffers(now)
 		e.transfers.ExpireTailBuffers(now)
+		e.reportTailProgress(now)
+		e.transfers.ResumeDuplicateTails(now)
 		for _, p := range e.peerList {
 			p.runTick(now)
 		}

@@ -32,6 +32,8 @@ type leaseState struct {
 	route                   flow.Route
 	// condition is what observePeers saw last.
 	condition peerCondition
+	// Until primaryTailExpiry the peer, which is in this node's region, counts as fetching a primary tail.
+	primaryTailExpiry time.Duration
 }
 
 // grantState is what a node has granted to one peer.
@@ -120,6 +122,7 @@ func (p *peer) requestLease(now time.Duration) {
 		ConfirmationBound: e.createConfirmationBound(p.receipt, now),
 		LacksLease:        now >= p.leaseExpiry, Padding: p.takePadding(now),
 		NeedsNoRepair: new(!e.transfers.AwaitsRepairFrom(p.name)), RequiresListedGrantor: true,
+		IsFetchingPrimaryTail: e.transfers.IsFetchingPrimaryTail(),
 	}}}, nil)
 }
 
@@ -135,6 +138,7 @@ func (p *peer) grantLease(l *link, request *wire.LeaseRequest) {
 	p.heartbeats.noteAttempt(!request.LacksLease, now)
 	p.heartbeats.needsNoRepair, p.heartbeats.requiresListedGrantor = request.GetNeedsNoRepair(), request.RequiresListedGrantor
 	p.heartbeats.omitsRepairState = request.NeedsNoRepair == nil
+	p.notePrimaryTailFetch(request.IsFetchingPrimaryTail, now)
 	p.keepConfirmationBound(l.incarnation, request.ConfirmationBound)
 	if e.isDiskStalled(now) {
 		return
@@ -144,6 +148,7 @@ func (p *peer) grantLease(l *link, request *wire.LeaseRequest) {
 		SendNanoseconds: request.SendNanoseconds, StoreId: e.identity.StoreId, SealNumber: e.sealNumber,
 		Space: e.describeSpace(), GrantNanoseconds: int64(now), LacksLease: p.isLackingLease(now),
 		PauseNanoseconds: int64(e.pauseTime), MinListedIncarnation: e.minListedIncarnation,
+		IsFetchingPrimaryTail: e.transfers.IsFetchingPrimaryTail(),
 	}
 	for _, pending := range p.seals {
 		grant.Seals = append(grant.Seals, &wire.GroupSeal{
@@ -173,6 +178,7 @@ func (p *peer) applyGrant(grant *wire.LeaseGrant) {
 	}
 	p.appliedSealNumber, p.leaseStoreID, p.leaseProgressTime = grant.SealNumber, grant.StoreId, now
 	p.applySpace(grant.Space, now)
+	p.notePrimaryTailFetch(grant.IsFetchingPrimaryTail, now)
 	p.noteContact(now)
 	if !grant.LacksLease {
 		p.reportedContactTime = now

@@ -31,6 +31,9 @@ type peer struct {
 	logCloseTime     time.Duration
 	// unregisteredReadTime is when the peer has last read a tail from this node before its registration.
 	unregisteredReadTime time.Duration
+	// The peer's last offer of a tail has arrived on tailOfferLink, at tailOfferTime.
+	tailOfferLink *link
+	tailOfferTime time.Duration
 
 	// heldReplies are due in the next PeerMessage.HeldReplies.
 	heldReplies []*wire.GroupTail

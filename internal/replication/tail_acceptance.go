@@ -18,6 +18,7 @@ const logIdleTimeout = 250 * time.Millisecond
 // acceptTailOffer starts to fetch the tails that the node lacks, oldest first, and replies with the others.
 func (e *Engine) acceptTailOffer(l *link, offer *wire.TailList) {
 	reply := &wire.TailList{}
+	l.peer.tailOfferLink, l.peer.tailOfferTime = l, e.getTime()
 	slices.SortStableFunc(offer.Tails, func(a, b *wire.GroupTail) int { return cmp.Compare(a.DeadlineNanoseconds, b.DeadlineNanoseconds) })
 	for _, tail := range offer.Tails {
 		g := e.groups[store.GroupID(tail.GroupId)]
@@ -55,6 +56,18 @@ func (e *Engine) acceptTailOffer(l *link, offer *wire.TailList) {
 		message := &wire.PeerMessage{Kind: &wire.PeerMessage_TailReply{TailReply: reply}}
 		e.callWhenDurable(func() { l.sendMessage(message, nil) })
 	}
+}
+
+// notePrimaryTailFetch takes the field is_fetching_primary_tail of a lease message from p.
+func (p *peer) notePrimaryTailFetch(isFetching bool, now time.Duration) {
+	if p.primaryTailExpiry = 0; isFetching && !p.isRemote() {
+		p.primaryTailExpiry = now + tailSilenceTimeout
+	}
+}
+
+func (n transferNode) IsLocalPeerFetchingPrimaryTail() bool {
+	now := n.engine.getTime()
+	return slices.ContainsFunc(n.engine.peerList, func(p *peer) bool { return now < p.primaryTailExpiry })
 }
 
 func (g *group) isRemoteFollower() bool { return g.membership != nil && g.mirror == nil }

@@ -70,10 +70,11 @@ func (t *groupTail) addStoredReport(epoch store.Epoch, report storedReport) {
 
 // tailOffer is a tail that no remote follower is known to hold.
 type tailOffer struct {
-	group          *group
-	epoch          store.Epoch
-	span           store.Range
-	largeSequences []uint64
+	group           *group
+	epoch           store.Epoch
+	span            store.Range
+	largeSequences  []uint64
+	meanRecordBytes uint32
 	// heldReport is nil unless the owner of epoch has sent or stored one.
 	heldReport *wire.GroupTail
 	// deadline is when the oldest write exceeds the loss window, or 0 if its age is unknown.
@@ -85,7 +86,7 @@ type tailOffer struct {
 func (o *tailOffer) encodeTail(receipt grantReceipt) *wire.GroupTail {
 	tail := &wire.GroupTail{
 		GroupId: uint64(o.group.id), Epoch: uint64(o.epoch), Start: uint64(o.span.Start), End: uint64(o.span.End),
-		LargeSequences:    o.largeSequences,
+		LargeSequences: o.largeSequences, MeanRecordBytes: o.meanRecordBytes,
 		FirstHeldSequence: o.heldReport.GetFirstHeldSequence(), HeldDelayNanoseconds: o.heldReport.GetHeldDelayNanoseconds(),
 	}
 	if o.deadline != 0 && receipt.grantNanoseconds != 0 {
@@ -155,7 +156,22 @@ func (g *group) offerMirrorTail(delay time.Duration) {
 		offer.span.Start = max(offer.span.Start, min(store.Sequence(held.Start), offer.span.End))
 		offer.largeSequences = slices.DeleteFunc(offer.largeSequences, func(large uint64) bool { return large <= held.Start })
 	}
+	answered := offer.span
+	if firstHeld := store.Sequence(offer.heldReport.GetFirstHeldSequence()); firstHeld > answered.Start {
+		answered.End = min(answered.End, firstHeld-1)
+	}
+	offer.meanRecordBytes = m.getMeanRecordBytes(answered)
 	g.offerTail(offer, delay)
+}
+
+// getMeanRecordBytes requires that the tail holds span. It returns 0 if that is empty.
+func (m *mirrorTail) getMeanRecordBytes(span store.Range) uint32 {
+	var totalBytes, recordCount uint64
+	for sequence := span.Start + 1; sequence <= span.End; sequence++ {
+		totalBytes += uint64(len(m.getRecord(sequence).Data) + entryOverheadBytes)
+		recordCount++
+	}
+	return uint32(totalBytes / max(recordCount, 1))
 }
 
 // offerTailsOfAbsentOwners runs at each tick, so an offer includes the records that arrive late.
@@ -208,7 +224,7 @@ func (e *Engine) sendTailOffers(now time.Duration) {
 	}
 	tails := map[string][]*wire.GroupTail{}
 	for _, offer := range e.tailOffers {
-		isDue := now >= offer.nextOfferTime
+		isDue := offer.detectLateRecipient(now) || now >= offer.nextOfferTime
 		if isDue {
 			offer.nextOfferTime = now + tailOfferInterval
 		}
@@ -218,8 +234,11 @@ func (e *Engine) sendTailOffers(now time.Duration) {
 				continue
 			}
 			p.keepSessionsOpen(now)
-			if isDue && !offer.withholdFrom(p.name, now) {
-				tails[p.name] = append(tails[p.name], offer.encodeTail(p.receipt))
+			if !isDue {
+				continue
+			}
+			if tail := offer.encodeTailFor(p.name, p.receipt, now); tail != nil {
+				tails[p.name] = append(tails[p.name], tail)
 			}
 		}
 	}
@@ -234,6 +253,10 @@ func (e *Engine) sendTailOffers(now time.Duration) {
 func (e *Engine) applyTailReply(l *link, reply *wire.TailList) {
 	if reply.ReportNanoseconds != 0 && l == l.peer.leaseLink {
 		l.peer.applyEcho(time.Duration(reply.ReportNanoseconds))
+		return
+	}
+	if reply.Progress != nil {
+		e.applyTailProgress(l.peer.name, reply.Progress)
 		return
 	}
 	for _, id := range reply.FetchingGroupIds {

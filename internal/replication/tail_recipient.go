@@ -9,14 +9,16 @@ import (
 
 // A link's budget covers only the writes that were admitted on it, so a follower that fetched the other
 // tails too would delay those writes. Each tail therefore goes first to one follower: the one whose budget
-// has admitted the group's last early reply. The others get it if that follower does not report its fetch.
+// has admitted the group's last early reply. The others get it if that follower does not report its fetch,
+// and another region also if it is late (tail_progress.go). There it is a duplicate (transfer/duplicate_tails.go).
 
 const (
 	// tailReplyTimeout is how long a follower may take to report that it is fetching a tail.
 	tailReplyTimeout = 3 * tickInterval
 	// Within startupTime of a node's start, a follower may yet have to connect to it.
 	startupTime = time.Second
-	// After maxDuplicateDelay the links have delivered their budgets, unless one is slower than the documented bounds.
+	// After maxDuplicateDelay the other region gets the offer at any progress, and not as a duplicate. The
+	// links have then delivered their budgets, unless one is slower than the documented bounds.
 	maxDuplicateDelay = 4 * time.Second
 )
 
@@ -25,8 +27,11 @@ type tailRecipient struct {
 	// member is nil if no follower was reachable at firstOfferTime, which is 0 before the first offer.
 	member         *wire.Member
 	firstOfferTime time.Duration
-	// The other followers get the offer from replyDeadline on.
-	replyDeadline time.Duration
+	// The other followers get the offer from replyDeadline on, which each report of the member postpones.
+	replyDeadline      time.Duration
+	firstReplyDeadline time.Duration
+	// isLate stays true once isRecipientLate has been.
+	isLate bool
 }
 
 // noteAdmission precedes the exposure of sequence, which isWithinLossWindow has permitted.
@@ -57,6 +62,7 @@ func (o *tailOffer) chooseRecipient(now time.Duration) tailRecipient {
 	if !e.IsReady() || now-e.startTime < startupTime {
 		recipient.replyDeadline += tailOfferInterval
 	}
+	recipient.firstReplyDeadline = recipient.replyDeadline
 	for _, role := range roles {
 		if member := o.group.metadata.Record.FindCountedFollower(role).GetMember(); e.isTailRecipientReachable(member, now) {
 			recipient.member = member
@@ -66,29 +72,47 @@ func (o *tailOffer) chooseRecipient(now time.Duration) tailRecipient {
 	return recipient
 }
 
-// withholdFrom reports whether the follower on nodeName must not get the offer now, and then schedules its repetition.
-func (o *tailOffer) withholdFrom(nodeName string, now time.Duration) bool {
+// encodeTailFor returns the offer for the follower on nodeName, or nil if that must not get it now.
+// It then schedules the repetition.
+func (o *tailOffer) encodeTailFor(nodeName string, receipt grantReceipt, now time.Duration) *wire.GroupTail {
 	g := o.group
 	r := &g.tail.recipient
 	if r.firstOfferTime == 0 {
 		*r = o.chooseRecipient(now)
 	}
 	if !g.engine.isTailRecipientReachable(r.member, now) || nodeName == r.member.Node {
+		return o.encodeTail(receipt)
+	}
+	startTime, priorityEndTime := r.getReplyDeadline(g.engine), r.firstOfferTime+maxDuplicateDelay
+	isOtherRegion := g.metadata.Record.FindFollower(nodeName).GetMember().GetRegion() != r.member.Region
+	if isOtherRegion {
+		startTime = min(startTime, priorityEndTime)
+	}
+	if now < startTime && (!isOtherRegion || !r.isLate) {
+		o.nextOfferTime = min(o.nextOfferTime, startTime)
+		return nil
+	}
+	tail := o.encodeTail(receipt)
+	tail.IsDuplicate = isOtherRegion && now < priorityEndTime
+	return tail
+}
+
+// detectLateRecipient reports whether the recipient has just become late.
+func (o *tailOffer) detectLateRecipient(now time.Duration) bool {
+	r := &o.group.tail.recipient
+	if r.member == nil || r.isLate {
 		return false
 	}
-	endTime := r.replyDeadline
-	if p := g.engine.peers[r.member.Node]; p != nil && p.unregisteredReadTime != 0 {
+	r.isLate = o.isRecipientLate(now)
+	return r.isLate
+}
+
+func (r *tailRecipient) getReplyDeadline(e *Engine) time.Duration {
+	if p := e.peers[r.member.Node]; p != nil && p.unregisteredReadTime != 0 {
 		// An unregistered node's offers queue behind its records, which delays the replies.
-		endTime = max(endTime, p.unregisteredReadTime+tailOfferInterval+tailReplyTimeout)
+		return max(r.replyDeadline, p.unregisteredReadTime+tailOfferInterval+tailReplyTimeout)
 	}
-	if g.metadata.Record.FindFollower(nodeName).GetMember().GetRegion() != r.member.Region {
-		endTime = min(endTime, r.firstOfferTime+maxDuplicateDelay)
-	}
-	if now >= endTime {
-		return false
-	}
-	o.nextOfferTime = min(o.nextOfferTime, endTime)
-	return true
+	return r.replyDeadline
 }
 
 // findInheritedLogRecipient applies the same rule to a new owner's streams. It returns nil once the fork is confirmed.

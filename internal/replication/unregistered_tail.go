@@ -87,8 +87,11 @@ func (e *Engine) verifyUnregisteredSessions(nodes []*wire.NodeRecord) {
 func (e *Engine) sendUnregisteredOffer(l *link) {
 	list := &wire.TailList{}
 	for _, offer := range e.tailOffers {
-		if offer.isOfferedTo(l.peer.name) && !offer.withholdFrom(l.peer.name, e.getTime()) {
-			list.Tails = append(list.Tails, offer.encodeTail(grantReceipt{}))
+		if !offer.isOfferedTo(l.peer.name) {
+			continue
+		}
+		if tail := offer.encodeTailFor(l.peer.name, grantReceipt{}, e.getTime()); tail != nil {
+			list.Tails = append(list.Tails, tail)
 		}
 	}
 	if len(list.Tails) > 0 {
@@ -96,9 +99,16 @@ func (e *Engine) sendUnregisteredOffer(l *link) {
 	}
 }
 
-// repeatUnregisteredOffers restarts the fetches that have failed.
+// repeatUnregisteredOffers restarts the fetches that have failed, and duplicates the late ones.
 func (e *Engine) repeatUnregisteredOffers() {
-	if !e.HasUnregisteredTails() || e.tickCount%offerTickCount != 0 {
+	if !e.HasUnregisteredTails() {
+		return
+	}
+	isDue := e.tickCount%offerTickCount == 0
+	for _, offer := range e.tailOffers {
+		isDue = offer.detectLateRecipient(e.getTime()) || isDue
+	}
+	if !isDue {
 		return
 	}
 	for _, p := range e.peerList {

@@ -426,8 +426,10 @@ type TailList struct {
 	ReportNanoseconds int64 `protobuf:"varint,480,opt,name=report_nanoseconds,json=reportNanoseconds,proto3" json:"report_nanoseconds,omitempty"`
 	// In tail_reply, the groups whose offered tails the follower is fetching.
 	FetchingGroupIds []uint64 `protobuf:"fixed64,481,rep,packed,name=fetching_group_ids,json=fetchingGroupIds,proto3" json:"fetching_group_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In a tail_reply of its own, at each tick of a follower that fetches primary tails.
+	Progress      *TailProgress `protobuf:"bytes,720,opt,name=progress,proto3" json:"progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TailList) Reset() {
@@ -481,6 +483,76 @@ func (x *TailList) GetFetchingGroupIds() []uint64 {
 	return nil
 }
 
+func (x *TailList) GetProgress() *TailProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+// The answered records of all tails that a follower fetches, from any source, except the duplicates.
+type TailProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The follower's region, which an unregistered node does not know otherwise.
+	Region string `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	// Since the last report. It is negative if that has counted a reply which then failed.
+	DeliveredBytes int64 `protobuf:"varint,2,opt,name=delivered_bytes,json=deliveredBytes,proto3" json:"delivered_bytes,omitempty"`
+	RemainingBytes int64 `protobuf:"varint,3,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *TailProgress) Reset() {
+	*x = TailProgress{}
+	mi := &file_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TailProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TailProgress) ProtoMessage() {}
+
+func (x *TailProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TailProgress.ProtoReflect.Descriptor instead.
+func (*TailProgress) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TailProgress) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *TailProgress) GetDeliveredBytes() int64 {
+	if x != nil {
+		return x.DeliveredBytes
+	}
+	return 0
+}
+
+func (x *TailProgress) GetRemainingBytes() int64 {
+	if x != nil {
+		return x.RemainingBytes
+	}
+	return 0
+}
+
 // The records (start, end] of an epoch whose owner has stopped. `start` is confirmed.
 type GroupTail struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -500,13 +572,17 @@ type GroupTail struct {
 	HeldDelayNanoseconds int64 `protobuf:"varint,482,opt,name=held_delay_nanoseconds,json=heldDelayNanoseconds,proto3" json:"held_delay_nanoseconds,omitempty"`
 	// In an owner's report: the witness's budget has admitted the last early reply.
 	IsAdmittedOnWitness bool `protobuf:"varint,640,opt,name=is_admitted_on_witness,json=isAdmittedOnWitness,proto3" json:"is_admitted_on_witness,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// In an offer: a follower in another region got the tail first, so the receiver's other tails go first.
+	IsDuplicate bool `protobuf:"varint,720,opt,name=is_duplicate,json=isDuplicate,proto3" json:"is_duplicate,omitempty"`
+	// In an offer: the mean size of the answered records, or 0 if unknown.
+	MeanRecordBytes uint32 `protobuf:"varint,721,opt,name=mean_record_bytes,json=meanRecordBytes,proto3" json:"mean_record_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GroupTail) Reset() {
 	*x = GroupTail{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +594,7 @@ func (x *GroupTail) String() string {
 func (*GroupTail) ProtoMessage() {}
 
 func (x *GroupTail) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +607,7 @@ func (x *GroupTail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupTail.ProtoReflect.Descriptor instead.
 func (*GroupTail) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GroupTail) GetGroupId() uint64 {
@@ -597,6 +673,20 @@ func (x *GroupTail) GetIsAdmittedOnWitness() bool {
 	return false
 }
 
+func (x *GroupTail) GetIsDuplicate() bool {
+	if x != nil {
+		return x.IsDuplicate
+	}
+	return false
+}
+
+func (x *GroupTail) GetMeanRecordBytes() uint32 {
+	if x != nil {
+		return x.MeanRecordBytes
+	}
+	return 0
+}
+
 type Hello struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -613,7 +703,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +715,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +728,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Hello) GetFormatVersion() uint32 {
@@ -700,13 +790,15 @@ type LeaseRequest struct {
 	NeedsNoRepair *bool `protobuf:"varint,470,opt,name=needs_no_repair,json=needsNoRepair,proto3,oneof" json:"needs_no_repair,omitempty"`
 	// The sender observes LeaseGrant.min_listed_incarnation.
 	RequiresListedGrantor bool `protobuf:"varint,620,opt,name=requires_listed_grantor,json=requiresListedGrantor,proto3" json:"requires_listed_grantor,omitempty"`
+	// The sender is fetching answered records of a tail that is no duplicate, so its region defers the duplicates.
+	IsFetchingPrimaryTail bool `protobuf:"varint,720,opt,name=is_fetching_primary_tail,json=isFetchingPrimaryTail,proto3" json:"is_fetching_primary_tail,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +810,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +823,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LeaseRequest) GetSendNanoseconds() int64 {
@@ -783,6 +875,13 @@ func (x *LeaseRequest) GetRequiresListedGrantor() bool {
 	return false
 }
 
+func (x *LeaseRequest) GetIsFetchingPrimaryTail() bool {
+	if x != nil {
+		return x.IsFetchingPrimaryTail
+	}
+	return false
+}
+
 // States that each write which the sending process acknowledged before it received a grant is confirmed,
 // except for those of the last milliseconds before that receipt.
 type ConfirmationBound struct {
@@ -802,7 +901,7 @@ type ConfirmationBound struct {
 
 func (x *ConfirmationBound) Reset() {
 	*x = ConfirmationBound{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +913,7 @@ func (x *ConfirmationBound) String() string {
 func (*ConfirmationBound) ProtoMessage() {}
 
 func (x *ConfirmationBound) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +926,7 @@ func (x *ConfirmationBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmationBound.ProtoReflect.Descriptor instead.
 func (*ConfirmationBound) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ConfirmationBound) GetGrantNanoseconds() int64 {
@@ -877,7 +976,7 @@ type GroupSeal struct {
 
 func (x *GroupSeal) Reset() {
 	*x = GroupSeal{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +988,7 @@ func (x *GroupSeal) String() string {
 func (*GroupSeal) ProtoMessage() {}
 
 func (x *GroupSeal) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1001,7 @@ func (x *GroupSeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSeal.ProtoReflect.Descriptor instead.
 func (*GroupSeal) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupSeal) GetGroupId() uint64 {
@@ -941,13 +1040,15 @@ type LeaseGrant struct {
 	PauseNanoseconds int64 `protobuf:"varint,480,opt,name=pause_nanoseconds,json=pauseNanoseconds,proto3" json:"pause_nanoseconds,omitempty"`
 	// The grant is no lease while the receiver's directory lists the grantor with a lower incarnation.
 	MinListedIncarnation uint64 `protobuf:"varint,620,opt,name=min_listed_incarnation,json=minListedIncarnation,proto3" json:"min_listed_incarnation,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// As in LeaseRequest.
+	IsFetchingPrimaryTail bool `protobuf:"varint,720,opt,name=is_fetching_primary_tail,json=isFetchingPrimaryTail,proto3" json:"is_fetching_primary_tail,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *LeaseGrant) Reset() {
 	*x = LeaseGrant{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1060,7 @@ func (x *LeaseGrant) String() string {
 func (*LeaseGrant) ProtoMessage() {}
 
 func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1073,7 @@ func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseGrant.ProtoReflect.Descriptor instead.
 func (*LeaseGrant) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LeaseGrant) GetSendNanoseconds() int64 {
@@ -1038,6 +1139,13 @@ func (x *LeaseGrant) GetMinListedIncarnation() uint64 {
 	return 0
 }
 
+func (x *LeaseGrant) GetIsFetchingPrimaryTail() bool {
+	if x != nil {
+		return x.IsFetchingPrimaryTail
+	}
+	return false
+}
+
 // The fork of an epoch, at one follower.
 type GroupFork struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1050,7 +1158,7 @@ type GroupFork struct {
 
 func (x *GroupFork) Reset() {
 	*x = GroupFork{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1170,7 @@ func (x *GroupFork) String() string {
 func (*GroupFork) ProtoMessage() {}
 
 func (x *GroupFork) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1183,7 @@ func (x *GroupFork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupFork.ProtoReflect.Descriptor instead.
 func (*GroupFork) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupFork) GetGroupId() uint64 {
@@ -1108,7 +1216,7 @@ type ForkList struct {
 
 func (x *ForkList) Reset() {
 	*x = ForkList{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1228,7 @@ func (x *ForkList) String() string {
 func (*ForkList) ProtoMessage() {}
 
 func (x *ForkList) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1241,7 @@ func (x *ForkList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkList.ProtoReflect.Descriptor instead.
 func (*ForkList) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ForkList) GetForks() []*GroupFork {
@@ -1175,7 +1283,7 @@ type FollowerSpace struct {
 
 func (x *FollowerSpace) Reset() {
 	*x = FollowerSpace{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1295,7 @@ func (x *FollowerSpace) String() string {
 func (*FollowerSpace) ProtoMessage() {}
 
 func (x *FollowerSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1308,7 @@ func (x *FollowerSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowerSpace.ProtoReflect.Descriptor instead.
 func (*FollowerSpace) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FollowerSpace) GetFreeBytes() uint64 {
@@ -1299,7 +1407,7 @@ type GrowthShare struct {
 
 func (x *GrowthShare) Reset() {
 	*x = GrowthShare{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1419,7 @@ func (x *GrowthShare) String() string {
 func (*GrowthShare) ProtoMessage() {}
 
 func (x *GrowthShare) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1432,7 @@ func (x *GrowthShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrowthShare.ProtoReflect.Descriptor instead.
 func (*GrowthShare) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GrowthShare) GetTenant() string {
@@ -1371,7 +1479,7 @@ type StreamStart struct {
 
 func (x *StreamStart) Reset() {
 	*x = StreamStart{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1491,7 @@ func (x *StreamStart) String() string {
 func (*StreamStart) ProtoMessage() {}
 
 func (x *StreamStart) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1504,7 @@ func (x *StreamStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStart.ProtoReflect.Descriptor instead.
 func (*StreamStart) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StreamStart) GetRecord() *GroupRecord {
@@ -1487,7 +1595,7 @@ type StreamCommand struct {
 
 func (x *StreamCommand) Reset() {
 	*x = StreamCommand{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1607,7 @@ func (x *StreamCommand) String() string {
 func (*StreamCommand) ProtoMessage() {}
 
 func (x *StreamCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1620,7 @@ func (x *StreamCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCommand.ProtoReflect.Descriptor instead.
 func (*StreamCommand) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StreamCommand) GetGroupId() uint64 {
@@ -1618,7 +1726,7 @@ type CompleteCopies struct {
 
 func (x *CompleteCopies) Reset() {
 	*x = CompleteCopies{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1738,7 @@ func (x *CompleteCopies) String() string {
 func (*CompleteCopies) ProtoMessage() {}
 
 func (x *CompleteCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1751,7 @@ func (x *CompleteCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteCopies.ProtoReflect.Descriptor instead.
 func (*CompleteCopies) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CompleteCopies) GetFollowerCount() uint32 {
@@ -1671,7 +1779,7 @@ type ScanCursor struct {
 
 func (x *ScanCursor) Reset() {
 	*x = ScanCursor{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1791,7 @@ func (x *ScanCursor) String() string {
 func (*ScanCursor) ProtoMessage() {}
 
 func (x *ScanCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1804,7 @@ func (x *ScanCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanCursor.ProtoReflect.Descriptor instead.
 func (*ScanCursor) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ScanCursor) GetVolume() uint32 {
@@ -1727,7 +1835,7 @@ type RecordPrefix struct {
 
 func (x *RecordPrefix) Reset() {
 	*x = RecordPrefix{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1847,7 @@ func (x *RecordPrefix) String() string {
 func (*RecordPrefix) ProtoMessage() {}
 
 func (x *RecordPrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1860,7 @@ func (x *RecordPrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPrefix.ProtoReflect.Descriptor instead.
 func (*RecordPrefix) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecordPrefix) GetGroupId() uint64 {
@@ -1808,7 +1916,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1928,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1941,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LogBatch) GetCommands() []*StreamCommand {
@@ -1892,7 +2000,7 @@ type LogReply struct {
 
 func (x *LogReply) Reset() {
 	*x = LogReply{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2012,7 @@ func (x *LogReply) String() string {
 func (*LogReply) ProtoMessage() {}
 
 func (x *LogReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2025,7 @@ func (x *LogReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogReply.ProtoReflect.Descriptor instead.
 func (*LogReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LogReply) GetConfirmations() []uint64 {
@@ -2014,7 +2122,7 @@ type SourceRequest struct {
 
 func (x *SourceRequest) Reset() {
 	*x = SourceRequest{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2134,7 @@ func (x *SourceRequest) String() string {
 func (*SourceRequest) ProtoMessage() {}
 
 func (x *SourceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2147,7 @@ func (x *SourceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceRequest.ProtoReflect.Descriptor instead.
 func (*SourceRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SourceRequest) GetRequestNumber() uint64 {
@@ -2190,7 +2298,7 @@ type OmittedBlocks struct {
 
 func (x *OmittedBlocks) Reset() {
 	*x = OmittedBlocks{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2310,7 @@ func (x *OmittedBlocks) String() string {
 func (*OmittedBlocks) ProtoMessage() {}
 
 func (x *OmittedBlocks) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2323,7 @@ func (x *OmittedBlocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OmittedBlocks.ProtoReflect.Descriptor instead.
 func (*OmittedBlocks) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OmittedBlocks) GetIndexes() []uint32 {
@@ -2253,7 +2361,7 @@ type BlockVersion struct {
 
 func (x *BlockVersion) Reset() {
 	*x = BlockVersion{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2373,7 @@ func (x *BlockVersion) String() string {
 func (*BlockVersion) ProtoMessage() {}
 
 func (x *BlockVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2386,7 @@ func (x *BlockVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockVersion.ProtoReflect.Descriptor instead.
 func (*BlockVersion) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BlockVersion) GetVolumeId() uint32 {
@@ -2328,7 +2436,7 @@ type WitnessBackfill struct {
 
 func (x *WitnessBackfill) Reset() {
 	*x = WitnessBackfill{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2448,7 @@ func (x *WitnessBackfill) String() string {
 func (*WitnessBackfill) ProtoMessage() {}
 
 func (x *WitnessBackfill) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2461,7 @@ func (x *WitnessBackfill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessBackfill.ProtoReflect.Descriptor instead.
 func (*WitnessBackfill) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WitnessBackfill) GetStart() uint64 {
@@ -2384,7 +2492,7 @@ type VersionExtent struct {
 
 func (x *VersionExtent) Reset() {
 	*x = VersionExtent{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2504,7 @@ func (x *VersionExtent) String() string {
 func (*VersionExtent) ProtoMessage() {}
 
 func (x *VersionExtent) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2517,7 @@ func (x *VersionExtent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionExtent.ProtoReflect.Descriptor instead.
 func (*VersionExtent) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *VersionExtent) GetVolume() uint32 {
@@ -2486,7 +2594,7 @@ type SourceReply struct {
 
 func (x *SourceReply) Reset() {
 	*x = SourceReply{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2606,7 @@ func (x *SourceReply) String() string {
 func (*SourceReply) ProtoMessage() {}
 
 func (x *SourceReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2619,7 @@ func (x *SourceReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceReply.ProtoReflect.Descriptor instead.
 func (*SourceReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SourceReply) GetRequestNumber() uint64 {
@@ -2673,7 +2781,7 @@ type RelayReport struct {
 
 func (x *RelayReport) Reset() {
 	*x = RelayReport{}
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +2793,7 @@ func (x *RelayReport) String() string {
 func (*RelayReport) ProtoMessage() {}
 
 func (x *RelayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +2806,7 @@ func (x *RelayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReport.ProtoReflect.Descriptor instead.
 func (*RelayReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{25}
+	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RelayReport) GetGroups() []*RelayProgress {
@@ -2736,7 +2844,7 @@ type RelayProgress struct {
 
 func (x *RelayProgress) Reset() {
 	*x = RelayProgress{}
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2856,7 @@ func (x *RelayProgress) String() string {
 func (*RelayProgress) ProtoMessage() {}
 
 func (x *RelayProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2869,7 @@ func (x *RelayProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayProgress.ProtoReflect.Descriptor instead.
 func (*RelayProgress) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{26}
+	return file_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RelayProgress) GetGroupId() uint64 {
@@ -2828,7 +2936,7 @@ type RelayStatus struct {
 
 func (x *RelayStatus) Reset() {
 	*x = RelayStatus{}
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2840,7 +2948,7 @@ func (x *RelayStatus) String() string {
 func (*RelayStatus) ProtoMessage() {}
 
 func (x *RelayStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2853,7 +2961,7 @@ func (x *RelayStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayStatus.ProtoReflect.Descriptor instead.
 func (*RelayStatus) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{27}
+	return file_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RelayStatus) GetGroups() []*RelayedGroup {
@@ -2900,7 +3008,7 @@ type RelayedGroup struct {
 
 func (x *RelayedGroup) Reset() {
 	*x = RelayedGroup{}
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2912,7 +3020,7 @@ func (x *RelayedGroup) String() string {
 func (*RelayedGroup) ProtoMessage() {}
 
 func (x *RelayedGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2925,7 +3033,7 @@ func (x *RelayedGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedGroup.ProtoReflect.Descriptor instead.
 func (*RelayedGroup) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{28}
+	return file_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RelayedGroup) GetGroupId() uint64 {
@@ -2981,7 +3089,7 @@ type FinalReplyMark struct {
 
 func (x *FinalReplyMark) Reset() {
 	*x = FinalReplyMark{}
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2993,7 +3101,7 @@ func (x *FinalReplyMark) String() string {
 func (*FinalReplyMark) ProtoMessage() {}
 
 func (x *FinalReplyMark) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3006,7 +3114,7 @@ func (x *FinalReplyMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalReplyMark.ProtoReflect.Descriptor instead.
 func (*FinalReplyMark) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{29}
+	return file_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FinalReplyMark) GetGroupId() uint64 {
@@ -3053,11 +3161,16 @@ const file_peer_proto_rawDesc = "" +
 	"\fheld_replies\x18\xe0\x03 \x01(\v2\x17.epochvol.wire.TailListH\x00R\vheldReplies\x12\x19\n" +
 	"\bstore_id\x18\b \x01(\x06R\astoreId\x12%\n" +
 	"\x0estore_position\x18\t \x01(\x04R\rstorePositionB\x06\n" +
-	"\x04kind\"\x99\x01\n" +
+	"\x04kind\"\xd3\x01\n" +
 	"\bTailList\x12.\n" +
 	"\x05tails\x18\x01 \x03(\v2\x18.epochvol.wire.GroupTailR\x05tails\x12.\n" +
 	"\x12report_nanoseconds\x18\xe0\x03 \x01(\x03R\x11reportNanoseconds\x12-\n" +
-	"\x12fetching_group_ids\x18\xe1\x03 \x03(\x06R\x10fetchingGroupIds\"\xdf\x02\n" +
+	"\x12fetching_group_ids\x18\xe1\x03 \x03(\x06R\x10fetchingGroupIds\x128\n" +
+	"\bprogress\x18\xd0\x05 \x01(\v2\x1b.epochvol.wire.TailProgressR\bprogress\"x\n" +
+	"\fTailProgress\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12'\n" +
+	"\x0fdelivered_bytes\x18\x02 \x01(\x03R\x0edeliveredBytes\x12'\n" +
+	"\x0fremaining_bytes\x18\x03 \x01(\x03R\x0eremainingBytes\"\xb0\x03\n" +
 	"\tGroupTail\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -3067,7 +3180,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x0flarge_sequences\x18\xe0\x03 \x03(\x04R\x0elargeSequences\x12/\n" +
 	"\x13first_held_sequence\x18\xe1\x03 \x01(\x04R\x11firstHeldSequence\x125\n" +
 	"\x16held_delay_nanoseconds\x18\xe2\x03 \x01(\x03R\x14heldDelayNanoseconds\x124\n" +
-	"\x16is_admitted_on_witness\x18\x80\x05 \x01(\bR\x13isAdmittedOnWitness\"\xc2\x01\n" +
+	"\x16is_admitted_on_witness\x18\x80\x05 \x01(\bR\x13isAdmittedOnWitness\x12\"\n" +
+	"\fis_duplicate\x18\xd0\x05 \x01(\bR\visDuplicate\x12+\n" +
+	"\x11mean_record_bytes\x18\xd1\x05 \x01(\rR\x0fmeanRecordBytes\"\xc2\x01\n" +
 	"\x05Hello\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -3075,7 +3190,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10destination_node\x18\x05 \x01(\tR\x0fdestinationNode\x12\x12\n" +
-	"\x04lane\x18\x06 \x01(\rR\x04lane\"\xf0\x02\n" +
+	"\x04lane\x18\x06 \x01(\rR\x04lane\"\xaa\x03\n" +
 	"\fLeaseRequest\x12)\n" +
 	"\x10send_nanoseconds\x18\x01 \x01(\x03R\x0fsendNanoseconds\x12.\n" +
 	"\x13applied_seal_number\x18\x02 \x01(\x04R\x11appliedSealNumber\x12O\n" +
@@ -3084,7 +3199,8 @@ const file_peer_proto_rawDesc = "" +
 	"lacksLease\x12\x18\n" +
 	"\apadding\x18\x0f \x01(\fR\apadding\x12,\n" +
 	"\x0fneeds_no_repair\x18\xd6\x03 \x01(\bH\x00R\rneedsNoRepair\x88\x01\x01\x127\n" +
-	"\x17requires_listed_grantor\x18\xec\x04 \x01(\bR\x15requiresListedGrantorB\x12\n" +
+	"\x17requires_listed_grantor\x18\xec\x04 \x01(\bR\x15requiresListedGrantor\x128\n" +
+	"\x18is_fetching_primary_tail\x18\xd0\x05 \x01(\bR\x15isFetchingPrimaryTailB\x12\n" +
 	"\x10_needs_no_repair\"\xf8\x01\n" +
 	"\x11ConfirmationBound\x12+\n" +
 	"\x11grant_nanoseconds\x18\x01 \x01(\x03R\x10grantNanoseconds\x124\n" +
@@ -3095,7 +3211,7 @@ const file_peer_proto_rawDesc = "" +
 	"\tGroupSeal\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x126\n" +
-	"\acatalog\x18\x03 \x01(\v2\x1c.epochvol.wire.ExportCatalogR\acatalog\"\x8a\x03\n" +
+	"\acatalog\x18\x03 \x01(\v2\x1c.epochvol.wire.ExportCatalogR\acatalog\"\xc4\x03\n" +
 	"\n" +
 	"LeaseGrant\x12)\n" +
 	"\x10send_nanoseconds\x18\x01 \x01(\x03R\x0fsendNanoseconds\x12\x19\n" +
@@ -3108,7 +3224,8 @@ const file_peer_proto_rawDesc = "" +
 	"\vlacks_lease\x18\a \x01(\bR\n" +
 	"lacksLease\x12,\n" +
 	"\x11pause_nanoseconds\x18\xe0\x03 \x01(\x03R\x10pauseNanoseconds\x125\n" +
-	"\x16min_listed_incarnation\x18\xec\x04 \x01(\x04R\x14minListedIncarnation\"e\n" +
+	"\x16min_listed_incarnation\x18\xec\x04 \x01(\x04R\x14minListedIncarnation\x128\n" +
+	"\x18is_fetching_primary_tail\x18\xd0\x05 \x01(\bR\x15isFetchingPrimaryTail\"e\n" +
 	"\tGroupFork\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
@@ -3321,97 +3438,99 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_peer_proto_goTypes = []any{
 	(SourceOperation)(0),      // 0: epochvol.wire.SourceOperation
 	(*PeerMessage)(nil),       // 1: epochvol.wire.PeerMessage
 	(*TailList)(nil),          // 2: epochvol.wire.TailList
-	(*GroupTail)(nil),         // 3: epochvol.wire.GroupTail
-	(*Hello)(nil),             // 4: epochvol.wire.Hello
-	(*LeaseRequest)(nil),      // 5: epochvol.wire.LeaseRequest
-	(*ConfirmationBound)(nil), // 6: epochvol.wire.ConfirmationBound
-	(*GroupSeal)(nil),         // 7: epochvol.wire.GroupSeal
-	(*LeaseGrant)(nil),        // 8: epochvol.wire.LeaseGrant
-	(*GroupFork)(nil),         // 9: epochvol.wire.GroupFork
-	(*ForkList)(nil),          // 10: epochvol.wire.ForkList
-	(*FollowerSpace)(nil),     // 11: epochvol.wire.FollowerSpace
-	(*GrowthShare)(nil),       // 12: epochvol.wire.GrowthShare
-	(*StreamStart)(nil),       // 13: epochvol.wire.StreamStart
-	(*StreamCommand)(nil),     // 14: epochvol.wire.StreamCommand
-	(*CompleteCopies)(nil),    // 15: epochvol.wire.CompleteCopies
-	(*ScanCursor)(nil),        // 16: epochvol.wire.ScanCursor
-	(*RecordPrefix)(nil),      // 17: epochvol.wire.RecordPrefix
-	(*LogBatch)(nil),          // 18: epochvol.wire.LogBatch
-	(*LogReply)(nil),          // 19: epochvol.wire.LogReply
-	(*SourceRequest)(nil),     // 20: epochvol.wire.SourceRequest
-	(*OmittedBlocks)(nil),     // 21: epochvol.wire.OmittedBlocks
-	(*BlockVersion)(nil),      // 22: epochvol.wire.BlockVersion
-	(*WitnessBackfill)(nil),   // 23: epochvol.wire.WitnessBackfill
-	(*VersionExtent)(nil),     // 24: epochvol.wire.VersionExtent
-	(*SourceReply)(nil),       // 25: epochvol.wire.SourceReply
-	(*RelayReport)(nil),       // 26: epochvol.wire.RelayReport
-	(*RelayProgress)(nil),     // 27: epochvol.wire.RelayProgress
-	(*RelayStatus)(nil),       // 28: epochvol.wire.RelayStatus
-	(*RelayedGroup)(nil),      // 29: epochvol.wire.RelayedGroup
-	(*FinalReplyMark)(nil),    // 30: epochvol.wire.FinalReplyMark
-	(*FetchRequest)(nil),      // 31: epochvol.wire.FetchRequest
-	(*ExportCatalog)(nil),     // 32: epochvol.wire.ExportCatalog
-	(*GroupRecord)(nil),       // 33: epochvol.wire.GroupRecord
-	(*BackfillProgress)(nil),  // 34: epochvol.wire.BackfillProgress
-	(*SnapshotPin)(nil),       // 35: epochvol.wire.SnapshotPin
-	(Protection)(0),           // 36: epochvol.wire.Protection
-	(*ReplyMark)(nil),         // 37: epochvol.wire.ReplyMark
+	(*TailProgress)(nil),      // 3: epochvol.wire.TailProgress
+	(*GroupTail)(nil),         // 4: epochvol.wire.GroupTail
+	(*Hello)(nil),             // 5: epochvol.wire.Hello
+	(*LeaseRequest)(nil),      // 6: epochvol.wire.LeaseRequest
+	(*ConfirmationBound)(nil), // 7: epochvol.wire.ConfirmationBound
+	(*GroupSeal)(nil),         // 8: epochvol.wire.GroupSeal
+	(*LeaseGrant)(nil),        // 9: epochvol.wire.LeaseGrant
+	(*GroupFork)(nil),         // 10: epochvol.wire.GroupFork
+	(*ForkList)(nil),          // 11: epochvol.wire.ForkList
+	(*FollowerSpace)(nil),     // 12: epochvol.wire.FollowerSpace
+	(*GrowthShare)(nil),       // 13: epochvol.wire.GrowthShare
+	(*StreamStart)(nil),       // 14: epochvol.wire.StreamStart
+	(*StreamCommand)(nil),     // 15: epochvol.wire.StreamCommand
+	(*CompleteCopies)(nil),    // 16: epochvol.wire.CompleteCopies
+	(*ScanCursor)(nil),        // 17: epochvol.wire.ScanCursor
+	(*RecordPrefix)(nil),      // 18: epochvol.wire.RecordPrefix
+	(*LogBatch)(nil),          // 19: epochvol.wire.LogBatch
+	(*LogReply)(nil),          // 20: epochvol.wire.LogReply
+	(*SourceRequest)(nil),     // 21: epochvol.wire.SourceRequest
+	(*OmittedBlocks)(nil),     // 22: epochvol.wire.OmittedBlocks
+	(*BlockVersion)(nil),      // 23: epochvol.wire.BlockVersion
+	(*WitnessBackfill)(nil),   // 24: epochvol.wire.WitnessBackfill
+	(*VersionExtent)(nil),     // 25: epochvol.wire.VersionExtent
+	(*SourceReply)(nil),       // 26: epochvol.wire.SourceReply
+	(*RelayReport)(nil),       // 27: epochvol.wire.RelayReport
+	(*RelayProgress)(nil),     // 28: epochvol.wire.RelayProgress
+	(*RelayStatus)(nil),       // 29: epochvol.wire.RelayStatus
+	(*RelayedGroup)(nil),      // 30: epochvol.wire.RelayedGroup
+	(*FinalReplyMark)(nil),    // 31: epochvol.wire.FinalReplyMark
+	(*FetchRequest)(nil),      // 32: epochvol.wire.FetchRequest
+	(*ExportCatalog)(nil),     // 33: epochvol.wire.ExportCatalog
+	(*GroupRecord)(nil),       // 34: epochvol.wire.GroupRecord
+	(*BackfillProgress)(nil),  // 35: epochvol.wire.BackfillProgress
+	(*SnapshotPin)(nil),       // 36: epochvol.wire.SnapshotPin
+	(Protection)(0),           // 37: epochvol.wire.Protection
+	(*ReplyMark)(nil),         // 38: epochvol.wire.ReplyMark
 }
 var file_peer_proto_depIdxs = []int32{
-	4,  // 0: epochvol.wire.PeerMessage.hello:type_name -> epochvol.wire.Hello
-	5,  // 1: epochvol.wire.PeerMessage.lease_request:type_name -> epochvol.wire.LeaseRequest
-	8,  // 2: epochvol.wire.PeerMessage.lease_grant:type_name -> epochvol.wire.LeaseGrant
-	18, // 3: epochvol.wire.PeerMessage.log_batch:type_name -> epochvol.wire.LogBatch
-	19, // 4: epochvol.wire.PeerMessage.log_reply:type_name -> epochvol.wire.LogReply
-	20, // 5: epochvol.wire.PeerMessage.source_request:type_name -> epochvol.wire.SourceRequest
-	25, // 6: epochvol.wire.PeerMessage.source_reply:type_name -> epochvol.wire.SourceReply
-	31, // 7: epochvol.wire.PeerMessage.offer:type_name -> epochvol.wire.FetchRequest
-	10, // 8: epochvol.wire.PeerMessage.fork_request:type_name -> epochvol.wire.ForkList
-	10, // 9: epochvol.wire.PeerMessage.fork_reply:type_name -> epochvol.wire.ForkList
-	26, // 10: epochvol.wire.PeerMessage.relay_report:type_name -> epochvol.wire.RelayReport
-	28, // 11: epochvol.wire.PeerMessage.relay_status:type_name -> epochvol.wire.RelayStatus
-	30, // 12: epochvol.wire.PeerMessage.final_reply_mark:type_name -> epochvol.wire.FinalReplyMark
+	5,  // 0: epochvol.wire.PeerMessage.hello:type_name -> epochvol.wire.Hello
+	6,  // 1: epochvol.wire.PeerMessage.lease_request:type_name -> epochvol.wire.LeaseRequest
+	9,  // 2: epochvol.wire.PeerMessage.lease_grant:type_name -> epochvol.wire.LeaseGrant
+	19, // 3: epochvol.wire.PeerMessage.log_batch:type_name -> epochvol.wire.LogBatch
+	20, // 4: epochvol.wire.PeerMessage.log_reply:type_name -> epochvol.wire.LogReply
+	21, // 5: epochvol.wire.PeerMessage.source_request:type_name -> epochvol.wire.SourceRequest
+	26, // 6: epochvol.wire.PeerMessage.source_reply:type_name -> epochvol.wire.SourceReply
+	32, // 7: epochvol.wire.PeerMessage.offer:type_name -> epochvol.wire.FetchRequest
+	11, // 8: epochvol.wire.PeerMessage.fork_request:type_name -> epochvol.wire.ForkList
+	11, // 9: epochvol.wire.PeerMessage.fork_reply:type_name -> epochvol.wire.ForkList
+	27, // 10: epochvol.wire.PeerMessage.relay_report:type_name -> epochvol.wire.RelayReport
+	29, // 11: epochvol.wire.PeerMessage.relay_status:type_name -> epochvol.wire.RelayStatus
+	31, // 12: epochvol.wire.PeerMessage.final_reply_mark:type_name -> epochvol.wire.FinalReplyMark
 	2,  // 13: epochvol.wire.PeerMessage.tail_offer:type_name -> epochvol.wire.TailList
 	2,  // 14: epochvol.wire.PeerMessage.tail_reply:type_name -> epochvol.wire.TailList
 	2,  // 15: epochvol.wire.PeerMessage.held_replies:type_name -> epochvol.wire.TailList
-	3,  // 16: epochvol.wire.TailList.tails:type_name -> epochvol.wire.GroupTail
-	6,  // 17: epochvol.wire.LeaseRequest.confirmation_bound:type_name -> epochvol.wire.ConfirmationBound
-	32, // 18: epochvol.wire.GroupSeal.catalog:type_name -> epochvol.wire.ExportCatalog
-	7,  // 19: epochvol.wire.LeaseGrant.seals:type_name -> epochvol.wire.GroupSeal
-	11, // 20: epochvol.wire.LeaseGrant.space:type_name -> epochvol.wire.FollowerSpace
-	9,  // 21: epochvol.wire.ForkList.forks:type_name -> epochvol.wire.GroupFork
-	12, // 22: epochvol.wire.FollowerSpace.growth_shares:type_name -> epochvol.wire.GrowthShare
-	33, // 23: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
-	13, // 24: epochvol.wire.StreamCommand.start:type_name -> epochvol.wire.StreamStart
-	33, // 25: epochvol.wire.StreamCommand.record:type_name -> epochvol.wire.GroupRecord
-	17, // 26: epochvol.wire.StreamCommand.skipped_prefix:type_name -> epochvol.wire.RecordPrefix
-	23, // 27: epochvol.wire.StreamCommand.witness_backfill:type_name -> epochvol.wire.WitnessBackfill
-	15, // 28: epochvol.wire.StreamCommand.complete_copies:type_name -> epochvol.wire.CompleteCopies
-	14, // 29: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
-	34, // 30: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
-	17, // 31: epochvol.wire.LogReply.held_prefixes:type_name -> epochvol.wire.RecordPrefix
-	11, // 32: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
-	0,  // 33: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
-	22, // 34: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
-	18, // 35: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
-	35, // 36: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
-	36, // 37: epochvol.wire.SourceReply.protection:type_name -> epochvol.wire.Protection
-	24, // 38: epochvol.wire.SourceReply.extents:type_name -> epochvol.wire.VersionExtent
-	16, // 39: epochvol.wire.SourceReply.chunk_start:type_name -> epochvol.wire.ScanCursor
-	21, // 40: epochvol.wire.SourceReply.omitted_blocks:type_name -> epochvol.wire.OmittedBlocks
-	27, // 41: epochvol.wire.RelayReport.groups:type_name -> epochvol.wire.RelayProgress
-	29, // 42: epochvol.wire.RelayStatus.groups:type_name -> epochvol.wire.RelayedGroup
-	37, // 43: epochvol.wire.FinalReplyMark.mark:type_name -> epochvol.wire.ReplyMark
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	4,  // 16: epochvol.wire.TailList.tails:type_name -> epochvol.wire.GroupTail
+	3,  // 17: epochvol.wire.TailList.progress:type_name -> epochvol.wire.TailProgress
+	7,  // 18: epochvol.wire.LeaseRequest.confirmation_bound:type_name -> epochvol.wire.ConfirmationBound
+	33, // 19: epochvol.wire.GroupSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	8,  // 20: epochvol.wire.LeaseGrant.seals:type_name -> epochvol.wire.GroupSeal
+	12, // 21: epochvol.wire.LeaseGrant.space:type_name -> epochvol.wire.FollowerSpace
+	10, // 22: epochvol.wire.ForkList.forks:type_name -> epochvol.wire.GroupFork
+	13, // 23: epochvol.wire.FollowerSpace.growth_shares:type_name -> epochvol.wire.GrowthShare
+	34, // 24: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
+	14, // 25: epochvol.wire.StreamCommand.start:type_name -> epochvol.wire.StreamStart
+	34, // 26: epochvol.wire.StreamCommand.record:type_name -> epochvol.wire.GroupRecord
+	18, // 27: epochvol.wire.StreamCommand.skipped_prefix:type_name -> epochvol.wire.RecordPrefix
+	24, // 28: epochvol.wire.StreamCommand.witness_backfill:type_name -> epochvol.wire.WitnessBackfill
+	16, // 29: epochvol.wire.StreamCommand.complete_copies:type_name -> epochvol.wire.CompleteCopies
+	15, // 30: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
+	35, // 31: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
+	18, // 32: epochvol.wire.LogReply.held_prefixes:type_name -> epochvol.wire.RecordPrefix
+	12, // 33: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
+	0,  // 34: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
+	23, // 35: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
+	19, // 36: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
+	36, // 37: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
+	37, // 38: epochvol.wire.SourceReply.protection:type_name -> epochvol.wire.Protection
+	25, // 39: epochvol.wire.SourceReply.extents:type_name -> epochvol.wire.VersionExtent
+	17, // 40: epochvol.wire.SourceReply.chunk_start:type_name -> epochvol.wire.ScanCursor
+	22, // 41: epochvol.wire.SourceReply.omitted_blocks:type_name -> epochvol.wire.OmittedBlocks
+	28, // 42: epochvol.wire.RelayReport.groups:type_name -> epochvol.wire.RelayProgress
+	30, // 43: epochvol.wire.RelayStatus.groups:type_name -> epochvol.wire.RelayedGroup
+	38, // 44: epochvol.wire.FinalReplyMark.mark:type_name -> epochvol.wire.ReplyMark
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -3439,17 +3558,17 @@ func file_peer_proto_init() {
 		(*PeerMessage_TailReply)(nil),
 		(*PeerMessage_HeldReplies)(nil),
 	}
-	file_peer_proto_msgTypes[4].OneofWrappers = []any{}
-	file_peer_proto_msgTypes[12].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[5].OneofWrappers = []any{}
 	file_peer_proto_msgTypes[13].OneofWrappers = []any{}
-	file_peer_proto_msgTypes[19].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[14].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,7 +22,7 @@ The worst lag of the sweep is now 4.95 s, after a restart of both nodes. A simul
 | A node's exposure on all links within one budget | It would halve the throughput of a node with standbys in two regions |
 | The two followers fetch in opposite orders | It needs no report, but the nodes of one region share a link, and would have to agree on their order |
 
-**Cost.** An early reply that has waited for the budget also waits for one commit, beside the mirror's echo. If the first follower fails together with the owner, the other gets the tail 0.3 to 0.8 s later. If its link is slower than the documented bounds, that takes 4 s.
+**Cost.** An early reply that has waited for the budget also waits for one commit, beside the mirror's echo. If the first follower fails together with the owner, the other gets the tail 0.3 to 0.8 s later. A link below the documented bounds delayed it by 4 s, which was [a regression](slow-standby-link-withholds-tail.md).
 
 Without a mirror, that cost was below the noise of three alternating runs of 4 s. They had one node in each region, three busy cores, stores in memory and a link of 20 MB/s at 40 ms. A slow disk was not measured.
 

@@ -5639,8 +5639,8 @@
       old: "!g.engine.isTailRecipientReachable(r.member, now) || nodeName"
       new: "r.member == nil || nodeName"
     - file: internal/replication/tail_recipient.go
-      old: "if now >= endTime {"
-      new: "if now < 0 {"
+      old: "if now < startTime && (!isOtherRegion || !r.isLate) {"
+      new: "if now > 0 {"
 - name: both-regions-fetch-a-tail
   rule: A follower in another region leaves a tail to the follower whose budget covers it
   test: TestLossWindowHoldsThroughEachInterruptionOfTheOwner
@@ -5648,6 +5648,34 @@
     - file: internal/replication/tail_recipient.go
       old: "r.firstOfferTime+maxDuplicateDelay"
       new: "r.firstOfferTime"
+- name: late-recipient-keeps-the-tail
+  rule: The other region gets a tail whose recipient will miss the deadline
+  test: TestLossWindowHoldsThroughACrashBesideAnAlmostDeadStandbyLink
+  edits:
+    - file: internal/replication/tail_recipient.go
+      old: "r.isLate = o.isRecipientLate(now)"
+      new: "r.isLate = false && o.isRecipientLate(now)"
+- name: timely-recipient-shares-the-tail
+  rule: A tail whose recipient will meet the deadline is not duplicated
+  test: TestTimelyStandbyKeepsASharedUplinkThroughEachInterruption
+  edits:
+    - file: internal/replication/tail_recipient.go
+      old: "r.isLate = o.isRecipientLate(now)"
+      new: "r.isLate = true || o.isRecipientLate(now)"
+- name: duplicate-tail-has-full-priority
+  rule: A duplicate waits for the primary tails of its region
+  test: TestDuplicateTailsDoNotDelayPrimaryTails
+  edits:
+    - file: internal/replication/tail_recipient.go
+      old: "tail.IsDuplicate = isOtherRegion"
+      new: "tail.IsDuplicate = false && isOtherRegion"
+- name: paused-owners-log-counts-as-a-fetch
+  rule: The projection of a tail allows for what a paused owner's log wastes
+  test: TestLossWindowHoldsThroughEachInterruptionBesideASlowStandbyLink
+  edits:
+    - file: internal/replication/transfer/duplicate_tails.go
+      old: "remainingBytes += remainingBytes / 2"
+      new: "remainingBytes += 0"
 - name: reply-limit-not-stored
   rule: A restarted owner knows which replies it has held back
   test: TestLossWindowHoldsThroughEachInterruptionWithoutAMirrorsReport

@@ -33,6 +33,10 @@ type networkState struct {
 	assignmentTime time.Duration
 	// wanBytesPerSecond, unless it is 0, is the rate between regions. Unlike a slow link it is no fault, so the loss window applies.
 	wanBytesPerSecond int
+	// linkBytesPerSecond, unless it is 0, replaces wanBytesPerSecond for one direction of one link.
+	linkBytesPerSecond [regionCount][regionCount]int
+	// hasSharedUplink gives the links from east one queue.
+	hasSharedUplink bool
 	// localBytesPerSecond, unless it is 0, is the rate of localSender within its region.
 	localBytesPerSecond int
 	localSender         host
@@ -100,8 +104,13 @@ func (s *simulation) reserveBandwidth(from, to host, byteCount int) time.Duratio
 		rate = time.Duration(s.network.relayBytesPerSecond)
 	case s.network.slowHost != nil && to == *s.network.slowHost:
 		rate, idleTime = slowBytesPerSecond, &s.network.slowHostIdleTime
+	case s.network.linkBytesPerSecond[from.region][to.region] != 0:
+		rate = time.Duration(s.network.linkBytesPerSecond[from.region][to.region])
 	case s.network.wanBytesPerSecond != 0:
 		rate = time.Duration(s.network.wanBytesPerSecond)
+	}
+	if s.network.hasSharedUplink && from.region == east && to.region != east {
+		idleTime = &s.network.idleTimes[east][north]
 	}
 	*idleTime = max(*idleTime, s.now) + time.Duration(byteCount)*time.Second/rate
 	return *idleTime - s.now

@@ -29,6 +29,8 @@ type fetchJob struct {
 	// relayedRecords is the reply that a relay was still receiving when this recovery's job began.
 	relayedRecords []*store.Record
 	epoch          store.Epoch
+	// See duplicate_tails.go. A job with neither fetches no tail, or only held records.
+	isPrimary, isDuplicate bool
 }
 
 // isPending accepts a nil job.

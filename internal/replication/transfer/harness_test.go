@@ -165,12 +165,13 @@ func (n *testNode) expectCopy(end store.Sequence) {
 	}
 }
 
-func (n *testNode) FindGroup(store.GroupID) *Group   { return n.group }
-func (n *testNode) GetSource(string) *Source         { return n.source }
-func (*testNode) AwaitLogSpace(*eventloop.Task)      {}
-func (*testNode) AwaitSpace(*eventloop.Task)         {}
-func (*testNode) AwaitReadTurn(*eventloop.Task, int) {}
-func (*testNode) CheckStoreError(err error) error    { return err }
+func (n *testNode) FindGroup(store.GroupID) *Group     { return n.group }
+func (n *testNode) GetSource(string) *Source           { return n.source }
+func (*testNode) IsLocalPeerFetchingPrimaryTail() bool { return false }
+func (*testNode) AwaitLogSpace(*eventloop.Task)        {}
+func (*testNode) AwaitSpace(*eventloop.Task)           {}
+func (*testNode) AwaitReadTurn(*eventloop.Task, int)   {}
+func (*testNode) CheckStoreError(err error) error      { return err }
 
 func (*testNode) IsReady() bool               { return true }
 func (n *testNode) IsRemote() bool            { return !n.isLocal }

@@ -26,6 +26,8 @@ type Node interface {
 	GetCommittedLogBytes() int
 	// IsReady is false before the node has its assignment, and after it has stopped.
 	IsReady() bool
+	// IsLocalPeerFetchingPrimaryTail is Manager.IsFetchingPrimaryTail of the region's other nodes, from their heartbeats.
+	IsLocalPeerFetchingPrimaryTail() bool
 	// AwaitLogSpace returns once the store accepts more unconfirmed log, which may use the reserve.
 	AwaitLogSpace(task *eventloop.Task)
 	// AwaitReadTurn returns once the share of background work permits a read of costBytes.

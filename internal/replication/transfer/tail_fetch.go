@@ -52,6 +52,8 @@ type tailFetch struct {
 	// jobs has at most one pending job for each source.
 	jobs   []*fetchJob
 	buffer tailBuffer
+	// deferred is a duplicate that has no job yet, or nil.
+	deferred *tailReader
 	// held has the last report of each source, for one epoch.
 	held []heldRecords
 	// The records through timelyEnd have arrived within the loss window, in timelyEpoch.
@@ -76,6 +78,9 @@ type tailReader struct {
 	node     string
 	source   *Source
 	offer    *wire.GroupTail
+	job      *fetchJob
+	// endedSessionCount is that of source when the reader was last deferred.
+	endedSessionCount uint64
 	// recordBytes is the mean size of the last reply's records.
 	recordBytes int
 	// isAbandoned means that the fetch has ended, and each remaining read stores its own records.
@@ -93,24 +98,37 @@ type tailRead struct {
 // StartTailFetch fetches the records of tail from node, unless another source is delivering them.
 func (g *Group) StartTailFetch(node string, tail *wire.GroupTail, receiver TailReceiver) {
 	m := g.manager
-	now, source := m.getTime(), m.node.GetSource(node)
+	now := m.getTime()
 	g.tail.buffer.offerTime = now
 	g.tail.updateHeldRecords(node, tail, now)
 	tail.End = g.tail.getAnsweredEnd(node, tail, now)
+	r := &tailReader{Group: g, receiver: receiver, node: node, source: m.node.GetSource(node), offer: tail, recordBytes: initialRecordBytes}
+	r.startJob(now)
+}
+
+func (r *tailReader) startJob(now time.Duration) {
+	g, m, source := r.Group, r.manager, r.source
 	isSupplying := func(job *fetchJob) bool {
 		return job.isPending() && (job.source == source || !job.source.needsReplacement(now))
 	}
-	lacksOnlyTail := g.getCompleteEnd() >= store.Sequence(tail.Start)
 	g.tail.jobs = slices.DeleteFunc(g.tail.jobs, func(job *fetchJob) bool { return job.isDone })
-	if slices.ContainsFunc(g.tail.jobs, isSupplying) || lacksOnlyTail && isSupplying(g.fetch.recoveryJob) {
+	switch index := slices.IndexFunc(g.tail.jobs, isSupplying); {
+	case r.getStart() >= store.Sequence(r.offer.End):
 		return
-	}
-	r := &tailReader{Group: g, receiver: receiver, node: node, source: source, offer: tail, recordBytes: initialRecordBytes}
-	if r.getStart() >= store.Sequence(tail.End) {
+	case index >= 0:
+		r.applyPriority(g.tail.jobs[index])
+		return
+	case g.getCompleteEnd() >= store.Sequence(r.offer.Start) && isSupplying(g.fetch.recoveryJob):
+		r.applyPriority(g.fetch.recoveryJob)
+		return
+	case r.offer.IsDuplicate && m.mustDeferDuplicates():
+		r.deferDuplicate()
 		return
 	}
 	// The rank of 0 precedes every recovery's fetch.
-	job := &fetchJob{epoch: store.Epoch(tail.Epoch)}
+	job := &fetchJob{epoch: store.Epoch(r.offer.Epoch), isDuplicate: r.offer.IsDuplicate}
+	r.job = job
+	r.applyPriority(job)
 	job.runFetch = func(task *eventloop.Task, queue *FetchQueue) error {
 		err := r.fetchTail(task, queue)
 		if err != nil {
@@ -132,8 +150,10 @@ func (g *Group) HasTailFetchFailed() bool {
 
 // needsReplacement reports whether another sender should deliver the source's tails. Both would then share the link.
 func (c *Source) needsReplacement(now time.Duration) bool {
-	return c.isStalled(now) && c.peer.IsUnreachable(now) || c.getStallTime(now) > maxTailStallTime
+	return c.isLost(now) || c.getStallTime(now) > maxTailStallTime
 }
+
+func (c *Source) isLost(now time.Duration) bool { return c.isStalled(now) && c.peer.IsUnreachable(now) }
 
 // updateHeldRecords stores the report in an offer of node. An offer without one leaves the last report valid.
 func (t *tailFetch) updateHeldRecords(node string, offer *wire.GroupTail, now time.Duration) {
@@ -161,14 +181,23 @@ func (t *tailFetch) findHeldRecords(node string) int {
 	return slices.IndexFunc(t.held, func(held heldRecords) bool { return held.node == node })
 }
 
-// getAnsweredEnd returns the end of what may be fetched now of an offer of node. A restarted mirror
+// findApplicableReport returns the held records of an offer of node, or nil. A restarted mirror
 // does not know which records have a reply, so the owner's report applies to its offer too.
-func (t *tailFetch) getAnsweredEnd(node string, offer *wire.GroupTail, now time.Duration) uint64 {
+func (t *tailFetch) findApplicableReport(node string, offer *wire.GroupTail) *heldRecords {
 	if len(t.held) == 0 {
-		return offer.End
+		return nil
 	}
-	held := t.held[max(0, t.findHeldRecords(node))]
-	if held.epoch != store.Epoch(offer.Epoch) || held.firstSequence <= offer.Start || now >= held.fetchTime {
+	held := &t.held[max(0, t.findHeldRecords(node))]
+	if held.epoch != store.Epoch(offer.Epoch) || held.firstSequence <= offer.Start {
+		return nil
+	}
+	return held
+}
+
+// getAnsweredEnd returns the end of what may be fetched now of an offer of node.
+func (t *tailFetch) getAnsweredEnd(node string, offer *wire.GroupTail, now time.Duration) uint64 {
+	held := t.findApplicableReport(node, offer)
+	if held == nil || now >= held.fetchTime {
 		return offer.End
 	}
 	return min(offer.End, held.firstSequence-1)
@@ -209,8 +238,12 @@ func (r *tailReader) fetchTail(task *eventloop.Task, queue *FetchQueue) error {
 	for hasFailed := false; ; {
 		start, end := r.getStart(), r.receiver.GetValidEnd(r.offer)
 		end = min(end, store.Sequence(r.tail.getAnsweredEnd(r.node, r.offer, m.getTime()))) // A report can follow the offer.
+		isYielding := r.job.isDuplicate && m.mustDeferDuplicates()
 		switch isLogArriving := !r.hasEpochEnded() && r.receiver.IsLogArriving(); {
 		case len(reads) == 0 && start >= end:
+			return nil
+		case len(reads) == 0 && isYielding:
+			r.deferDuplicate()
 			return nil
 		case len(reads) == 0 && isLogArriving && m.getTime()-r.tail.buffer.offerTime > offerLifetime:
 			return errOwnerResumed
@@ -219,7 +252,7 @@ func (r *tailReader) fetchTail(task *eventloop.Task, queue *FetchQueue) error {
 			continue
 		case len(reads) > 0 && reads[0].span.Start > start && start < end: // The last reply was incomplete.
 			reads = slices.Insert(reads, 0, r.startRead(store.Range{Start: start, End: min(reads[0].span.Start, end)}))
-		case !isLogArriving:
+		case !isLogArriving && !isYielding:
 			reads = r.addReads(reads, store.Range{Start: start, End: end}, queue.GetRequestBytes())
 		}
 		read := reads[0]

@@ -70,6 +70,7 @@ type Manager struct {
 	backfill  backfillState
 	baseFills baseFills
 	repairs   repairPasses
+	tails     tailPriorities
 	metrics   Metrics
 
 	partialRecords []*partialRecord

@@ -1,0 +1,84 @@
+package replication
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// The links to both regions can share a bottleneck, on which a duplicate halves the recipient's rate.
+// So a tail is duplicated only if its recipient's region will miss the offer's deadline at its measured
+// rate. The followers of a region share a link, so their reports are added.
+
+const (
+	// A shorter measurement than minTailSampleTime gives no verdict.
+	minTailSampleTime = 3 * tickInterval
+	// A sample can omit tailSampleErrorBytes, which have arrived but are in no record yet.
+	tailSampleErrorBytes = 64 << 10
+	// A region's measurement ends once it has sent no report for tailProgressLifetime.
+	tailProgressLifetime = time.Second
+)
+
+// regionTailProgress is what the followers of one region have reported of their primary tails.
+type regionTailProgress struct {
+	// deliveredBytes have arrived since startTime, which is that of the first report with a delivery, or 0.
+	startTime      time.Duration
+	deliveredBytes int64
+	reportTime     time.Duration
+	// remainingBytes is the sum of the last reports, which remainingByNode has.
+	remainingBytes  int64
+	remainingByNode map[string]int64
+}
+
+// reportTailProgress runs at each tick of a follower. Its report includes every source, since they share the link.
+func (e *Engine) reportTailProgress(now time.Duration) {
+	progress := e.transfers.TakeTailProgress()
+	if progress == nil {
+		return
+	}
+	progress.Region = e.region
+	for _, p := range e.peerList {
+		if p.tailOfferLink != nil && now-p.tailOfferTime < LossWindow {
+			reply := &wire.PeerMessage_TailReply{TailReply: &wire.TailList{Progress: progress}}
+			p.tailOfferLink.sendMessage(&wire.PeerMessage{Kind: reply}, nil)
+		}
+	}
+}
+
+func (e *Engine) applyTailProgress(nodeName string, report *wire.TailProgress) {
+	now, progress := e.getTime(), e.tailProgress[report.Region]
+	if progress == nil || now-progress.reportTime > tailProgressLifetime {
+		progress = &regionTailProgress{remainingByNode: map[string]int64{}}
+		if e.tailProgress == nil {
+			e.tailProgress = map[string]*regionTailProgress{}
+		}
+		e.tailProgress[report.Region] = progress
+	}
+	progress.remainingBytes += report.RemainingBytes - progress.remainingByNode[nodeName]
+	progress.reportTime, progress.remainingByNode[nodeName] = now, report.RemainingBytes
+	if progress.startTime != 0 {
+		progress.deliveredBytes += report.DeliveredBytes
+	} else if report.DeliveredBytes > 0 {
+		progress.startTime = now
+	}
+}
+
+// isRecipientLate reports whether the region of the offer's recipient will miss the offer's deadline.
+func (o *tailOffer) isRecipientLate(now time.Duration) bool {
+	r := &o.group.tail.recipient
+	progress := o.group.engine.tailProgress[r.member.Region]
+	if progress == nil || progress.reportTime < r.firstOfferTime || progress.remainingBytes == 0 {
+		return false
+	}
+	if progress.startTime == 0 {
+		return now >= r.firstReplyDeadline+tailOfferInterval
+	}
+	deadline, sampleTime := cmp.Or(o.deadline, r.firstOfferTime+maxDuplicateDelay), progress.reportTime-progress.startTime
+	if sampleTime < minTailSampleTime {
+		return false
+	}
+	// Another follower's last report can be a tick old.
+	bytesPerSecond := float64(progress.deliveredBytes+tailSampleErrorBytes) / (sampleTime - tickInterval).Seconds()
+	return bytesPerSecond*(deadline-progress.reportTime).Seconds() < float64(progress.remainingBytes)
+}
