@@ -60,7 +60,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "No controller is active. I/O continues, but nothing can fail over."
+          summary: "No controller is active. I/O continues, but nothing can fail over; see `epochvol status`."
       - alert: EpochvolRegionFailed
         expr: max by (region) (epochvol_region_state{state="failed"} and on (instance) epochvol_controller_active == 1) > 0
         labels: {severity: critical}

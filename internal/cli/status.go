@@ -119,6 +119,10 @@ func summarizeClusterStatus(status *epochvolv1.GetStatusResponse) [][2]string {
 	if permanentCount := status.GetPermanentlyOpenFailoverCount(); permanentCount > 0 {
 		openFailovers += " (" + formatInteger(permanentCount) + " permanently)"
 	}
+	lagBreaches := formatOptionalInteger(status.LagBreachCount)
+	if status.LagBreachCount == nil {
+		lagBreaches = "unknown; at least " + formatInteger(status.GetMinLagBreachCount())
+	}
 	awayCount := 0
 	for _, region := range status.GetRegions() {
 		awayCount += int(region.GetAwayVolumeCount())
@@ -129,7 +133,7 @@ func summarizeClusterStatus(status *epochvolv1.GetStatusResponse) [][2]string {
 		{"Not serving", formatOptionalInteger(status.UnservedVolumeCount)},
 		{"Full copies", formatFullCopyCounts(status.GetFullCopyCounts(), status.GetUnknownCopiesVolumeCount())},
 		{"Maximum lag", maxLag},
-		{"Lag breaches", formatInteger(status.GetLagBreachCount())},
+		{"Lag breaches", lagBreaches},
 		{"Throttled volumes", formatInteger(status.GetThrottledVolumeCount())},
 		{"Incomplete mirrors", formatInteger(status.GetIncompleteMirrorCount())},
 		{"Open failovers", openFailovers},

@@ -126,7 +126,7 @@ func formatTenantRow(tenant *epochvolv1.Tenant) []string {
 	}
 	return []string{
 		tenant.GetName(), formatInteger(tenant.GetVolumeCount()), humanize.IBytes(tenant.GetProvisionedBytes()),
-		humanize.IBytes(tenant.GetUsedBytes()),
+		formatOptionalBytes(tenant.UsedBytes),
 		formatSizeLimit(tenant.GetQuotaBytes(), ""), formatIOPSLimit(tenant.GetMaxIops()),
 		formatSizeLimit(tenant.GetMaxBandwidthBytes(), "/s"), state,
 	}

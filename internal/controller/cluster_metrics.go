@@ -26,11 +26,14 @@ func (c clusterCollector) Collect(output chan<- prometheus.Metric) {
 	defer cancel()
 	var values coordinator.Metrics
 	t := c.controller.getConfirmedTerm()
-	if t == nil || !t.runOnLoop(ctx, func() { values = t.coordinator.GetMetrics() }) {
-		return
-	}
+	hasValues := t != nil && t.runOnLoop(ctx, func() { values = t.coordinator.GetMetrics() })
 	addGauge := func(name, help string, value float64, labels prometheus.Labels) {
 		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, labels), prometheus.GaugeValue, value)
+	}
+	isActive := hasValues && !values.IsStopped
+	addGauge("epochvol_controller_active", "1 if this controller runs the coordinator, and can fail volumes over.", convertBoolean(isActive), nil)
+	if !isActive {
+		return
 	}
 	for protection, count := range values.VolumeCounts {
 		addGauge("epochvol_volumes", "Volumes by protection state.", float64(count), prometheus.Labels{"protection": protection})

@@ -12,8 +12,6 @@ type metrics struct {
 func newMetrics(c *controller, registry *prometheus.Registry) *metrics {
 	registry.MustRegister(clusterCollector{c})
 	factory := promauto.With(registry)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "epochvol_controller_active", Help: "1 if this controller runs the coordinator."},
-		func() float64 { return convertBoolean(c.getConfirmedTerm() != nil) })
 	for _, region := range c.Cluster.Regions {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "epochvol_controller_is_relaying", Help: "1 if calls to the region's nodes pass through the third region.",

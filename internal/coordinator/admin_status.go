@@ -228,6 +228,7 @@ func (c *Coordinator) getNodeState(n *node, now time.Duration) string {
 }
 
 func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, blockedReasons map[string]string, now time.Duration) {
+	response.LagBreachCount, response.MinLagBreachCount = countLagBreaches(c.nodeList)
 	for _, n := range c.nodeList {
 		state := c.getNodeState(n, now)
 		listCount, archiveReason := c.describeArchiveMoves(n)
@@ -247,7 +248,6 @@ func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, bloc
 			OwnerCount: uint32(n.roleCounts[roleOwner]), StandbyCount: uint32(n.roleCounts[wire.Role_ROLE_STANDBY]),
 			WitnessCount: uint32(n.roleCounts[wire.Role_ROLE_WITNESS]), MirrorCount: uint32(n.roleCounts[wire.Role_ROLE_MIRROR]),
 		})
-		response.LagBreachCount += n.status.GetLagBreachCount()
 		response.Warnings = append(response.Warnings, n.listHealthWarnings(now)...)
 		response.Warnings = append(response.Warnings, n.listIndexMemoryWarnings()...)
 		response.Warnings = append(response.Warnings, c.listUnlistedGroupWarnings(n)...)

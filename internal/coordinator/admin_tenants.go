@@ -143,7 +143,7 @@ func (c *Coordinator) ListTenants(
 	tenants := map[string]*epochvolv1.Tenant{}
 	for name, entry := range c.tenants {
 		tenants[name] = &epochvolv1.Tenant{
-			Name: name, QuotaBytes: entry.record.QuotaBytes,
+			Name: name, QuotaBytes: entry.record.QuotaBytes, UsedBytes: new(uint64(0)),
 			MaxIops: entry.record.MaxIops, MaxBandwidthBytes: entry.record.MaxBandwidthBytes,
 		}
 	}
@@ -153,7 +153,7 @@ func (c *Coordinator) ListTenants(
 			continue
 		}
 		if tenants[name] == nil {
-			tenants[name] = &epochvolv1.Tenant{Name: name, IsImplicit: true}
+			tenants[name] = &epochvolv1.Tenant{Name: name, IsImplicit: true, UsedBytes: new(uint64(0))}
 		}
 		c.addGroupToTenant(tenants[name], g)
 	}
@@ -167,8 +167,10 @@ func (c *Coordinator) addGroupToTenant(described *epochvolv1.Tenant, g *group) {
 	tenant := c.tenants[described.Name].record
 	isDelivered := g.status.GetVersion() >= g.volumesVersion
 	for _, volume := range g.record.Volumes {
-		if usedBytes := g.getUsedBytes(volume); usedBytes != nil {
-			described.UsedBytes += *usedBytes
+		if usedBytes := g.getUsedBytes(volume); usedBytes == nil {
+			described.UsedBytes = nil
+		} else if described.UsedBytes != nil {
+			*described.UsedBytes += *usedBytes
 		}
 		if tenant != nil && (!isDelivered || !volume.HasDefaultsOf(tenant)) {
 			described.PendingVolumeCount++

@@ -10,6 +10,17 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
+// countLagBreaches returns the sum of the reported counts as minCount. count is nil if a node that has run has not reported.
+func countLagBreaches(nodes []*node) (count *uint64, minCount uint64) {
+	for _, n := range nodes {
+		minCount += n.status.GetLagBreachCount()
+	}
+	if slices.ContainsFunc(nodes, func(n *node) bool { return n.status == nil && n.record.Incarnation > 0 }) {
+		return nil, minCount
+	}
+	return new(minCount), minCount
+}
+
 // listLagBreaches returns the latest breaches that nodes have reported, newest first.
 func listLagBreaches(nodes []*node) (breaches []*epochvolv1.LagBreach) {
 	for _, n := range nodes {

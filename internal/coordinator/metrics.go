@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"errors"
 	"maps"
 	"math"
 	"strconv"
@@ -12,6 +13,8 @@ import (
 
 // Metrics describe the cluster as the active controller sees it.
 type Metrics struct {
+	// IsStopped means that the quorum's records are unusable, so that nothing fails over and the other fields may be false.
+	IsStopped bool
 	// VolumeCounts is by protection state, NodeCounts by node state, and RegionStates by region.
 	VolumeCounts, NodeCounts                                   map[string]int
 	RegionStates                                               map[string]string
@@ -42,6 +45,9 @@ func (c *Coordinator) GetMetrics() Metrics {
 		VolumeCounts: map[string]int{}, NodeCounts: map[string]int{"up": 0, "down": 0, "draining": 0, "unknown": 0}, RegionStates: map[string]string{},
 		BlockedGroupCount: summary.blockedGroupCount, ThrottledVolumeCount: int(status.ThrottledVolumeCount),
 		MaxLagSeconds: math.NaN(), RecoveryCount: c.recoveryCount, UnservedVolumeCount: int(status.GetUnservedVolumeCount()),
+	}
+	if err := c.checkQuorum(); err != nil {
+		metrics.IsStopped = !errors.Is(err, errCacheOutdated) // The watch or the probe ends that error.
 	}
 	if status.MaxLagSeconds != nil {
 		metrics.MaxLagSeconds = *status.MaxLagSeconds

@@ -91,6 +91,10 @@ func (r *region) discardStallEvidence() {
 // updateHealth evaluates the sample in the status of n if it is new, and commits a changed verdict.
 func (c *Coordinator) updateHealth(n *node, now time.Duration) {
 	h, reported := &n.health, n.status.HealthSample
+	if n.status.AreFilesMissing { // Its probes fail, which says nothing about the speed of the restored disk.
+		h.tracker.ResetEvidence()
+		return
+	}
 	if reported.GetDurationNanoseconds() <= 0 || reported.EndNanoseconds == h.sampleEndNanoseconds {
 		return
 	}

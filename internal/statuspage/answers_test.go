@@ -64,9 +64,12 @@ func TestPageCountsAndExplainsVolumesThatAreNotServing(t *testing.T) {
 
 // The status has no unserved_volume_count, like that of 77829a80.
 func TestPageShowsUnknownCountsAsUnknown(t *testing.T) {
-	service := &mockService{editStatus: func(status *epochvolv1.GetStatusResponse) { status.UnknownCopiesVolumeCount = 4001 }}
+	service := &mockService{editStatus: func(status *epochvolv1.GetStatusResponse) {
+		status.UnknownCopiesVolumeCount, status.LagBreachCount, status.MinLagBreachCount = 4001, nil, 2
+	}}
 	b := openVolumeRow(t, service, &epochvolv1.Volume{Protection: "unknown", MinFullCopyCount: 1})
 	b.WaitForText("#summary", "Not servingunknown")
+	b.WaitForText("#summary", "Lag breachesunknownat least 2")
 	b.WaitForText("#summary", "Under 2 copiesunknownunknown for 4,001")
 	b.WaitForText("#volumes tbody tr", "at least 1")
 	b.WaitForText("#volumes select", "Under 2 copies (0)")

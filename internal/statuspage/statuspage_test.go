@@ -51,7 +51,7 @@ func (s *mockService) GetStatus(context.Context, *epochvolv1.GetStatusRequest) (
 		ProtectionCounts: map[string]uint32{"protected": 3996, "degraded": 3, "unknown": 1},
 		Backfill:         &epochvolv1.Backfill{TransferredBytes: 310 << 30, EstimatedTotalBytes: 480 << 30, EstimatedRemainingSeconds: new(400.0)},
 		Warnings:         []string{"node north-2 is down: " + markupText},
-		LagBreachCount:   12,
+		LagBreachCount:   new(uint64(12)),
 		LagBreaches:      []*epochvolv1.LagBreach{{Time: getMockTime(0), Volume: markupText, Node: "east-1"}},
 		Regions: []*epochvolv1.Region{
 			{Name: "east", State: "resyncing", AwayVolumeCount: 1300, HomeVolumeCount: 1333, PendingReplicaCount: 3},

@@ -52,6 +52,11 @@ func TestQuorumIsRebuiltUnderLoadWithoutLoweringAnEpoch(t *testing.T) {
 		}
 		c.replaceQuorum()
 		c.tryCommand("volume", "create", "attached", "--size", "1GiB", "--region", "east").expectError(t, "quorum rebuild")
+		for _, name := range c.listControllerNames() {
+			if c.readMetric(name, "epochvol_controller_active") != 0 {
+				t.Errorf("controller %s exports epochvol_controller_active=1 before the rebuild, expected 0", name)
+			}
+		}
 		if round == 0 {
 			writer.waitForProgress()
 		}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -76,6 +77,31 @@ func TestFullCopyCountIsUnknownUntilEachNodeIsJudged(t *testing.T) {
 		}
 		c.task.SleepFor(lossWindow)
 		c.requireFullCopyCount(2)
+	})
+}
+
+func TestSumsOverASilentOwnerAreUnknownAfterAnElection(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.callFaultPercent = 0
+		c.createGroup(&epochvolv1.CreateVolumesRequest{Names: []string{"rented"}, Region: regionNames[east], Tenant: "acme"})
+		getSums := func() (breachCount, usedBytes *uint64) {
+			status, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).GetStatus, &epochvolv1.GetStatusRequest{})
+			c.requireSuccess(err)
+			listing, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).ListTenants, &epochvolv1.ListTenantsRequest{})
+			c.requireSuccess(err)
+			index := slices.IndexFunc(listing.Tenants, func(tenant *epochvolv1.Tenant) bool { return tenant.Name == "acme" })
+			return status.LagBreachCount, listing.Tenants[index].UsedBytes
+		}
+		c.waitUntilTrue("both sums are known", func() bool {
+			breachCount, usedBytes := getSums()
+			return breachCount != nil && usedBytes != nil
+		})
+		c.stopNode(c.owner)
+		c.electLeader(0)
+		c.waitUntilTrue("the new controller lists the volume", func() bool { return c.getListedVolume() != nil })
+		if breachCount, usedBytes := getSums(); breachCount != nil || usedBytes != nil {
+			c.reportFailure("hasLagBreachCount=%t hasUsedBytes=%t, expected neither", breachCount != nil, usedBytes != nil)
+		}
 	})
 }
 

@@ -3682,8 +3682,11 @@ type GetStatusResponse struct {
 	CloningVolumeCount   uint32 `protobuf:"varint,373,opt,name=cloning_volume_count,json=cloningVolumeCount,proto3" json:"cloning_volume_count,omitempty"`
 	ThrottledVolumeCount uint32 `protobuf:"varint,7,opt,name=throttled_volume_count,json=throttledVolumeCount,proto3" json:"throttled_volume_count,omitempty"`
 	// Over the volumes whose lag is known. Absent if volumes exist, and no lag is known.
-	MaxLagSeconds  *float64 `protobuf:"fixed64,8,opt,name=max_lag_seconds,json=maxLagSeconds,proto3,oneof" json:"max_lag_seconds,omitempty"`
-	LagBreachCount uint64   `protobuf:"varint,9,opt,name=lag_breach_count,json=lagBreachCount,proto3" json:"lag_breach_count,omitempty"`
+	MaxLagSeconds *float64 `protobuf:"fixed64,8,opt,name=max_lag_seconds,json=maxLagSeconds,proto3,oneof" json:"max_lag_seconds,omitempty"`
+	// Absent while a node has not answered this controller, since each node keeps its own count.
+	LagBreachCount *uint64 `protobuf:"varint,9,opt,name=lag_breach_count,json=lagBreachCount,proto3,oneof" json:"lag_breach_count,omitempty"`
+	// The breaches of the nodes that have answered. It equals lag_breach_count if that is present.
+	MinLagBreachCount uint64 `protobuf:"varint,374,opt,name=min_lag_breach_count,json=minLagBreachCount,proto3" json:"min_lag_breach_count,omitempty"`
 	// Summed over all volumes; absent if none is being backfilled.
 	Backfill *Backfill `protobuf:"bytes,10,opt,name=backfill,proto3" json:"backfill,omitempty"`
 	// The results of ListFailovers whose state is "open".
@@ -3702,7 +3705,7 @@ type GetStatusResponse struct {
 	SlowestVolumes []*VolumeActivity `protobuf:"bytes,21,rep,name=slowest_volumes,json=slowestVolumes,proto3" json:"slowest_volumes,omitempty"`
 	// Every configured controller, as the active one observes it.
 	Controllers []*Controller `protobuf:"bytes,22,rep,name=controllers,proto3" json:"controllers,omitempty"`
-	// The latest 10 of lag_breach_count, newest first.
+	// The latest 10 of min_lag_breach_count, newest first.
 	LagBreaches []*LagBreach `protobuf:"bytes,23,rep,name=lag_breaches,json=lagBreaches,proto3" json:"lag_breaches,omitempty"`
 	// Changes of the configuration that would make the cluster faster. None indicates a fault.
 	Advice        []string `protobuf:"bytes,250,rep,name=advice,proto3" json:"advice,omitempty"`
@@ -3825,8 +3828,15 @@ func (x *GetStatusResponse) GetMaxLagSeconds() float64 {
 }
 
 func (x *GetStatusResponse) GetLagBreachCount() uint64 {
+	if x != nil && x.LagBreachCount != nil {
+		return *x.LagBreachCount
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetMinLagBreachCount() uint64 {
 	if x != nil {
-		return x.LagBreachCount
+		return x.MinLagBreachCount
 	}
 	return 0
 }
@@ -5501,8 +5511,8 @@ type Tenant struct {
 	IsImplicit bool `protobuf:"varint,7,opt,name=is_implicit,json=isImplicit,proto3" json:"is_implicit,omitempty"`
 	// The volumes whose owner has not reported the present limits.
 	PendingVolumeCount uint32 `protobuf:"varint,8,opt,name=pending_volume_count,json=pendingVolumeCount,proto3" json:"pending_volume_count,omitempty"`
-	// The sum of Volume.used_bytes.
-	UsedBytes     uint64 `protobuf:"varint,9,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	// The sum of Volume.used_bytes. Absent if that of a volume is absent.
+	UsedBytes     *uint64 `protobuf:"varint,9,opt,name=used_bytes,json=usedBytes,proto3,oneof" json:"used_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5594,8 +5604,8 @@ func (x *Tenant) GetPendingVolumeCount() uint32 {
 }
 
 func (x *Tenant) GetUsedBytes() uint64 {
-	if x != nil {
-		return x.UsedBytes
+	if x != nil && x.UsedBytes != nil {
+		return *x.UsedBytes
 	}
 	return 0
 }
@@ -6379,7 +6389,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x05is_up\x18\x03 \x01(\bR\x04isUp\x121\n" +
 	"\x12round_trip_seconds\x18\x04 \x01(\x01H\x00R\x10roundTripSeconds\x88\x01\x01B\x15\n" +
 	"\x13_round_trip_seconds\"\x12\n" +
-	"\x10GetStatusRequest\"\x88\f\n" +
+	"\x10GetStatusRequest\"\xd4\f\n" +
 	"\x11GetStatusResponse\x12+\n" +
 	"\x11active_controller\x18\x01 \x01(\tR\x10activeController\x12-\n" +
 	"\aregions\x18\x02 \x03(\v2\x13.epochvol.v1.RegionR\aregions\x12'\n" +
@@ -6392,8 +6402,9 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x15unserved_volume_count\x18\xf4\x02 \x01(\rH\x00R\x13unservedVolumeCount\x88\x01\x01\x121\n" +
 	"\x14cloning_volume_count\x18\xf5\x02 \x01(\rR\x12cloningVolumeCount\x124\n" +
 	"\x16throttled_volume_count\x18\a \x01(\rR\x14throttledVolumeCount\x12+\n" +
-	"\x0fmax_lag_seconds\x18\b \x01(\x01H\x01R\rmaxLagSeconds\x88\x01\x01\x12(\n" +
-	"\x10lag_breach_count\x18\t \x01(\x04R\x0elagBreachCount\x121\n" +
+	"\x0fmax_lag_seconds\x18\b \x01(\x01H\x01R\rmaxLagSeconds\x88\x01\x01\x12-\n" +
+	"\x10lag_breach_count\x18\t \x01(\x04H\x02R\x0elagBreachCount\x88\x01\x01\x120\n" +
+	"\x14min_lag_breach_count\x18\xf6\x02 \x01(\x04R\x11minLagBreachCount\x121\n" +
 	"\bbackfill\x18\n" +
 	" \x01(\v2\x15.epochvol.v1.BackfillR\bbackfill\x12.\n" +
 	"\x13open_failover_count\x18\v \x01(\rR\x11openFailoverCount\x12E\n" +
@@ -6414,7 +6425,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\x18\n" +
 	"\x16_unserved_volume_countB\x12\n" +
-	"\x10_max_lag_seconds\"h\n" +
+	"\x10_max_lag_secondsB\x13\n" +
+	"\x11_lag_breach_count\"h\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -6551,7 +6563,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\"a\n" +
 	"\x14UpdateVolumeResponse\x12\x1a\n" +
 	"\bwarnings\x18\x01 \x03(\tR\bwarnings\x12-\n" +
-	"\avolumes\x18\x02 \x03(\v2\x13.epochvol.v1.VolumeR\avolumes\"\xca\x02\n" +
+	"\avolumes\x18\x02 \x03(\v2\x13.epochvol.v1.VolumeR\avolumes\"\xde\x02\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vquota_bytes\x18\x02 \x01(\x04R\n" +
@@ -6562,9 +6574,10 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x11provisioned_bytes\x18\x06 \x01(\x04R\x10provisionedBytes\x12\x1f\n" +
 	"\vis_implicit\x18\a \x01(\bR\n" +
 	"isImplicit\x120\n" +
-	"\x14pending_volume_count\x18\b \x01(\rR\x12pendingVolumeCount\x12\x1d\n" +
+	"\x14pending_volume_count\x18\b \x01(\rR\x12pendingVolumeCount\x12\"\n" +
 	"\n" +
-	"used_bytes\x18\t \x01(\x04R\tusedBytes\"\xb4\x01\n" +
+	"used_bytes\x18\t \x01(\x04H\x00R\tusedBytes\x88\x01\x01B\r\n" +
+	"\v_used_bytes\"\xb4\x01\n" +
 	"\x13CreateTenantRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
@@ -6860,6 +6873,7 @@ func file_epochvol_v1_admin_proto_init() {
 	file_epochvol_v1_admin_proto_msgTypes[40].OneofWrappers = []any{}
 	file_epochvol_v1_admin_proto_msgTypes[52].OneofWrappers = []any{}
 	file_epochvol_v1_admin_proto_msgTypes[61].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[64].OneofWrappers = []any{}
 	file_epochvol_v1_admin_proto_msgTypes[69].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -195,8 +195,10 @@ function renderSummary(status) {
     createTile("Worst lag", status?.volumeCount ? formatSeconds(worstLag) : "–", getLagSeverity(worstLag),
       otherCounts.unknown ? `unknown for ${formatCount(otherCounts.unknown)} of ${formatCount(status.volumeCount)}` : "over all volumes"),
     createCountTile("Throttled", status?.throttledVolumeCount, "warning", "volumes"),
-    createCountTile("Lag breaches", status?.lagBreachCount, "bad",
-      status?.lagBreaches ? `latest at ${formatClock(status.lagBreaches[0].time)}` : "above 5 s"),
+    status?.lagBreachCount === undefined
+      ? createTile("Lag breaches", UNKNOWN, status?.minLagBreachCount ? "bad" : "muted", `at least ${formatCount(status?.minLagBreachCount)}`)
+      : createCountTile("Lag breaches", Number(status.lagBreachCount), "bad",
+        status.lagBreaches ? `latest at ${formatClock(status.lagBreaches[0].time)}` : "above 5 s"),
     createCountTile("Open reports", status?.openFailoverCount, "warning", "loss not fully itemized"));
 }
 
@@ -237,10 +239,10 @@ function renderResynchronization({ regions = [], backfill }) {
   updateChildren(section, createElement("h2", {}, title), createText("muted", facts.join(" · ")));
 }
 
-function renderBreaches({ lagBreaches = [], lagBreachCount }) {
+function renderBreaches({ lagBreaches = [], lagBreachCount, minLagBreachCount }) {
   const section = getElement("breaches");
   section.hidden = lagBreaches.length === 0;
-  const scope = createElement("small", {}, `latest ${lagBreaches.length} of ${formatCount(lagBreachCount)}`);
+  const scope = createElement("small", {}, `latest ${lagBreaches.length} of ${lagBreachCount ? "" : "at least "}${formatCount(lagBreachCount ?? minLagBreachCount)}`);
   const table = createTable([
     { title: "Time", render: (breach) => formatTime(breach.time) },
     { title: "Volume", className: "wrap", render: (breach) => breach.volume },
