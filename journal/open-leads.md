@@ -36,10 +36,3 @@ Reviews found these tests less strict than they once were:
 ## Late commits and the discard check
 
 Seed 1848 of `TestRandomFaultsWithStatusChecks` failed the discard check at 0dbcd266. A controller released a retired mirror on a valid proof, and every machine then lost power. The transaction committed 5.07 s later, past the check's 5 s. The owner, the standby and the witness still had the data on their disks, so nothing was changed.
-
-## Leases after a rebuild
-
-Both are from reading the code.
-
-- An epoch that only the absent region stores [may begin to serve](bugs/rebuild-blocks-running-owner.md) after a rebuild, if its witness sealed and crashed before it stored the new record.
-- A rebuild takes `volatile_seal_incarnation` only from the nodes' memory, so it is lost if they have all restarted.

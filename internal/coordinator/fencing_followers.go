@@ -121,10 +121,11 @@ func (c *Coordinator) guardVolatileSeals(r *recovery) (guard quorum.Transaction,
 
 // canRestartWithoutFollowers reports whether r gives the next epoch to the process that has served this one.
 // Its disk cannot have been restored, so its seal suffices. But a rebuild may have missed a later epoch,
-// which only a follower would reveal. Even one that has not served yet can begin to.
+// which only a follower would reveal.
 func (c *Coordinator) canRestartWithoutFollowers(r *recovery) bool {
 	owner := c.findStore(r.record.Owner)
-	return r.cause == causeRestart && owner != nil && owner.record.Incarnation == r.record.GetEpochIncarnation() && r.record.MinNextEpoch == 0
+	return r.cause == causeRestart && owner != nil && owner.record.Incarnation == r.record.GetEpochIncarnation() &&
+		(r.record.MinNextEpoch == 0 || c.areForgottenEpochsFenced(owner.region))
 }
 
 func listRemoteNodes(record *wire.GroupRecord) (names []string) {

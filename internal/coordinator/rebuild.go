@@ -96,33 +96,80 @@ func (c *Coordinator) RebuildQuorum(task *eventloop.Task, request *epochvolv1.Re
 	c.isRebuildRunning = true
 	defer func() { c.isRebuildRunning = false }()
 	cluster, clusterRevision := c.cluster, c.clusterRevision
-	dumps, err := c.fetchDumps(task)
+	// The first read has no effect, so that a refused rebuild leaves the nodes as they were.
+	plan, dumps, err := c.planRebuild(task, cluster, request.Force, c.nodeList, nil)
 	if err != nil {
-		return nil, createError(connect.CodeFailedPrecondition, "upgrade or stop each node that refuses the rebuild, and repeat the command: %w", err)
+		return nil, err
 	}
-	if !cluster.IsRebuilding && !slices.ContainsFunc(dumps, func(dump rebuild.Dump) bool { return c.holdsForeignRecords(dump.Status) }) {
-		return nil, createError(connect.CodeFailedPrecondition, "none of the %d nodes that answered holds the records of an earlier quorum", len(dumps))
+	fence := &wire.RebuildFence{QuorumId: c.generateID(), QuorumGeneration: plan.QuorumGeneration}
+	nodes, fences := c.createRebuildFences(fence, dumps)
+	if plan, dumps, err = c.planRebuild(task, cluster, request.Force, nodes, fences); err != nil {
+		return nil, err
 	}
-	var nodes []*wire.NodeRecord
-	for _, n := range c.nodeList {
-		nodes = append(nodes, n.record)
+	if len(dumps) < len(nodes) && !request.Force {
+		return nil, createError(connect.CodeUnavailable, "%d nodes have stopped answering during the rebuild", len(nodes)-len(dumps))
 	}
-	plan := rebuild.NewPlan(cluster, nodes, dumps)
-	if len(plan.Obstacles) > 0 && !request.Force {
-		return nil, createError(connect.CodeFailedPrecondition, "%s", strings.Join(plan.Obstacles, "; "))
+	if len(fence.AbsentNodeNames) > 0 {
+		task.SleepFor(wire.ReadLeaseWait) // The absent nodes' leases have the duration of a read lease.
 	}
 	if len(c.groups) > 0 && !c.cluster.IsRebuilding {
 		return nil, createError(connect.CodeFailedPrecondition, "a volume was created during the rebuild: bootstrap an empty quorum again")
 	}
 	next := proto.CloneOf(cluster)
-	next.QuorumId, next.RebuildRequestId, next.IsRebuilding = c.generateID(), request.RequestId, false
-	next.QuorumGeneration = plan.QuorumGeneration
+	next.QuorumId, next.RebuildRequestId, next.IsRebuilding = fence.QuorumId, request.RequestId, false
+	next.QuorumGeneration, next.IsRebuildFenced = plan.QuorumGeneration, plan.IsFenced
 	if err := c.commitRebuild(task, clusterRevision, plan.ListValues(), next); err != nil {
 		return nil, createError(connect.CodeUnavailable, "write the rebuilt records: %w", err)
 	}
 	c.logger.Warn("rebuilt the quorum", "group_count", len(c.groups), "answering_node_count", len(dumps), "quorum_generation", next.QuorumGeneration)
 	warnings := slices.Concat(plan.Warnings, c.listLostTenantWarnings())
 	return &epochvolv1.RebuildQuorumResponse{VolumeCount: c.countVolumes(), Warnings: warnings}, nil
+}
+
+// planRebuild reads the records of nodes. fences is nil, or has the fence for each node.
+func (c *Coordinator) planRebuild(
+	task *eventloop.Task, cluster *wire.ClusterRecord, isForced bool, nodes []*node, fences map[*node]*wire.RebuildFence,
+) (*rebuild.Plan, []rebuild.Dump, error) {
+	dumps, err := c.fetchDumps(task, nodes, fences)
+	if err != nil {
+		return nil, nil, createError(connect.CodeFailedPrecondition, "upgrade or stop each node that refuses the rebuild, and repeat the command: %w", err)
+	}
+	if !cluster.IsRebuilding && !slices.ContainsFunc(dumps, func(dump rebuild.Dump) bool { return c.holdsForeignRecords(dump.Status) }) {
+		return nil, nil, createError(connect.CodeFailedPrecondition, "none of the %d nodes that answered holds the records of an earlier quorum", len(dumps))
+	}
+	plan := rebuild.NewPlan(cluster, c.listNodeRecords(), dumps)
+	if len(plan.Obstacles) > 0 && !isForced {
+		return nil, nil, createError(connect.CodeFailedPrecondition, "%s", strings.Join(plan.Obstacles, "; "))
+	}
+	return plan, dumps, nil
+}
+
+// createRebuildFences adds the nodes without a dump to fence. It returns the others, and a copy of fence for each.
+func (c *Coordinator) createRebuildFences(fence *wire.RebuildFence, dumps []rebuild.Dump) (nodes []*node, fences map[*node]*wire.RebuildFence) {
+	quorumIDs := map[string]uint64{}
+	for _, dump := range dumps {
+		quorumIDs[dump.Node.NodeName] = dump.Node.QuorumId
+	}
+	for _, n := range c.nodeList {
+		if _, hasAnswered := quorumIDs[n.record.Name]; hasAnswered {
+			nodes = append(nodes, n)
+		} else {
+			fence.AbsentNodeNames = append(fence.AbsentNodeNames, n.record.Name)
+		}
+	}
+	fences = map[*node]*wire.RebuildFence{}
+	for _, n := range nodes {
+		fences[n] = proto.CloneOf(fence)
+		fences[n].EndedQuorumId = quorumIDs[n.record.Name]
+	}
+	return nodes, fences
+}
+
+// areForgottenEpochsFenced reports whether no epoch that the rebuild has missed can serve, and whether a second
+// rebuild without ownerRegion would learn of this one, and so choose other epoch numbers.
+func (c *Coordinator) areForgottenEpochsFenced(ownerRegion *region) bool {
+	return c.cluster.GetIsRebuildFenced() &&
+		slices.ContainsFunc(c.nodeList, func(n *node) bool { return n.region != ownerRegion && c.hasStored(n, 1) })
 }
 
 func (c *Coordinator) countVolumes() (volumeCount uint32) {
@@ -134,12 +181,12 @@ func (c *Coordinator) countVolumes() (volumeCount uint32) {
 
 // fetchDumps returns the answers in the order of the nodes' names. It fails if a node refuses, as one
 // of an earlier release does: that node would go on serving, unknown to the rebuilt quorum.
-func (c *Coordinator) fetchDumps(task *eventloop.Task) ([]rebuild.Dump, error) {
-	nodes := c.nodeList
+func (c *Coordinator) fetchDumps(task *eventloop.Task, nodes []*node, fences map[*node]*wire.RebuildFence) ([]rebuild.Dump, error) {
 	dumps := make([]rebuild.Dump, len(nodes))
 	var refusal error
 	task.RunParallel(len(nodes), maxParallelDumpCount, func(task *eventloop.Task, index int) {
-		response, err := c.callNode(task, nodes[index], &wire.NodeRequest{Kind: &wire.NodeRequest_Dump{Dump: &wire.DumpRequest{}}}, dumpTimeout)
+		request := &wire.DumpRequest{Fence: fences[nodes[index]]}
+		response, err := c.callNode(task, nodes[index], &wire.NodeRequest{Kind: &wire.NodeRequest_Dump{Dump: request}}, dumpTimeout)
 		switch {
 		case response.GetError() != "":
 			refusal = err

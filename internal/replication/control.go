@@ -49,7 +49,7 @@ func (e *Engine) HandleRequest(request *wire.NodeRequest, reply func(*wire.NodeR
 	case *wire.NodeRequest_VolumeCounters:
 		reply(e.sampleVolumeCounters(kind.VolumeCounters))
 	case *wire.NodeRequest_Dump:
-		dump := &wire.DumpResult{Node: proto.CloneOf(e.identity)}
+		dump := &wire.DumpResult{Node: proto.CloneOf(e.identity), IsFenced: e.applyRebuildFence(kind.Dump.GetFence())}
 		for _, g := range e.listGroups() {
 			dump.Replicas = append(dump.Replicas, proto.CloneOf(g.metadata))
 		}
@@ -132,6 +132,8 @@ func (e *Engine) applyAssignment(assignment *wire.Assignment, formatVersion uint
 	switch {
 	case isNewQuorum && e.identity.QuorumId != 0 && assignment.QuorumGeneration <= e.identity.QuorumGeneration:
 		return fmt.Errorf("the node's records come from quorum %x, and quorum %x was not rebuilt from them", e.identity.QuorumId, assignment.QuorumId)
+	case !isNewQuorum && e.rebuildFence != nil:
+		return errQuorumEnded
 	case !isNewQuorum && assignment.Revision < e.identity.QuorumRevision:
 		return fmt.Errorf("the quorum is at revision %d, below the node's revision %d", assignment.Revision, e.identity.QuorumRevision)
 	case !isNewQuorum && assignment.Revision <= e.revision, !isComplete && (isNewQuorum || assignment.BaseRevision > e.revision):
@@ -144,6 +146,7 @@ func (e *Engine) applyAssignment(assignment *wire.Assignment, formatVersion uint
 		e.verifyUnregisteredSessions(assignment.Nodes)
 	}
 	if isNewQuorum {
+		e.rebuildFence = nil
 		e.resetRevisions(assignment)
 	}
 	if len(assignment.Nodes) > 0 {
@@ -154,7 +157,12 @@ func (e *Engine) applyAssignment(assignment *wire.Assignment, formatVersion uint
 	for _, record := range sortClonesFirst(assignment.Groups) {
 		isNamed[store.GroupID(record.Id)] = true
 		e.groups[store.GroupID(record.Id)].relistGroup(record)
-		if g := e.adoptRecord(record); g != nil && g.getEpoch() > store.Epoch(record.Epoch) && g.metadata.Record.Revision <= assignment.Revision {
+		g := e.adoptRecord(record)
+		if assignment.QuorumGeneration > 0 {
+			g.noteEpochQuorum(record, assignment.QuorumId)
+			e.repeatDeferredStart(record)
+		}
+		if g != nil && g.getEpoch() > store.Epoch(record.Epoch) && g.metadata.Record.Revision <= assignment.Revision {
 			e.logger.Error("the quorum has a lower epoch than this node; its record is ignored", "group", g.id, "quorum_epoch", record.Epoch, "stored_epoch", g.getEpoch())
 		}
 	}

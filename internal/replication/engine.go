@@ -70,6 +70,8 @@ type Engine struct {
 	identity    *wire.NodeMetadata
 	found       *wire.FoundStore
 	hasIdentity bool
+	// rebuildFence is nil except between a rebuild's read of the records and the rebuilt quorum's first assignment.
+	rebuildFence *wire.RebuildFence
 	// durableRevision is that of the last assignment that is durable.
 	durableRevision int64
 	// revision is that of the last applied assignment. The node serves once it is not 0.

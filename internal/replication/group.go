@@ -30,6 +30,8 @@ type group struct {
 	// sealedVersion is that of the last record whose deletions this process has sealed.
 	sealedVersion uint64
 	endProof      endProof
+	// epochQuorumID is the last rebuilt quorum that is known to have the record's epoch, or 0.
+	epochQuorumID uint64
 
 	// owner is not nil while this process serves the group.
 	owner *owner
@@ -165,8 +167,11 @@ func (g *group) discardAfter(end store.Sequence) {
 }
 
 // adoptRecord applies a committed record, from any source. It returns the group, or nil if
-// the node knows that the record no longer names it.
+// the node knows that the record no longer names it, or a rebuild has fenced its epoch.
 func (e *Engine) adoptRecord(record *wire.GroupRecord) *group {
+	if e.isEpochFenced(record) {
+		return nil
+	}
 	id := store.GroupID(record.Id)
 	g := e.groups[id]
 	if g == nil || g.metadata.Record == nil {
@@ -189,7 +194,7 @@ func (e *Engine) adoptRecord(record *wire.GroupRecord) *group {
 	}
 	if record.Epoch > previous.GetEpoch() {
 		g.stopOwner()
-		g.inbound = inboundStream{}
+		g.inbound, g.epochQuorumID = inboundStream{}, 0
 		g.changeCount++
 		g.endProof = endProof{isProven: e.IsReady()}
 		g.retainMirrorTail(record)

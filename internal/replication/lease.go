@@ -150,6 +150,7 @@ func (p *peer) grantLease(l *link, request *wire.LeaseRequest) {
 		PauseNanoseconds: int64(e.pauseTime), MinListedIncarnation: e.minListedIncarnation,
 		IsFetchingPrimaryTail: e.transfers.IsFetchingPrimaryTail(),
 	}
+	p.setGrantQuorum(grant)
 	for _, pending := range p.seals {
 		grant.Seals = append(grant.Seals, &wire.GroupSeal{
 			GroupId: uint64(pending.group.id), Epoch: pending.seal.Epoch, Catalog: pending.seal.Catalog,

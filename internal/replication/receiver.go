@@ -32,6 +32,8 @@ type receiver struct {
 	// heldPrefixes are due in the next reply.
 	heldPrefixes []*wire.RecordPrefix
 	effects      receivedEffects
+	// deferredEpochs holds, by group ID, the epoch of each start that awaits an assignment.
+	deferredEpochs map[uint64]uint64
 	// pendingBytes is what a remote peer has added to the next commit.
 	pendingBytes int
 	// changedGroups have a confirmation due.
@@ -207,8 +209,9 @@ func (r *receiver) startStream(command *wire.StreamCommand) {
 	if len(record.GetHistory()) == 0 || !r.link.isFromOwner(record) {
 		return
 	}
-	g := r.engine.adoptRecord(record)
+	g := r.engine.adoptStreamRecord(start)
 	if !g.canFollow(record.Epoch, start.FollowerNumber) {
+		r.deferStreamStart(start)
 		return
 	}
 	g.keepInterruptedRecord()
@@ -236,7 +239,8 @@ func (l *link) isFromOwner(record *wire.GroupRecord) bool {
 
 // canFollow reports whether the replica, which may be nil, is the counted follower or learner followerNumber of epoch, and has not sealed it.
 func (g *group) canFollow(epoch, followerNumber uint64) bool {
-	return g != nil && g.getEpoch() == store.Epoch(epoch) && !g.isSealed() && g.membership != nil && g.membership.Number == followerNumber
+	return g != nil && g.getEpoch() == store.Epoch(epoch) && !g.isSealed() && g.membership != nil && g.membership.Number == followerNumber &&
+		g.engine.trustsQuorum(g.epochQuorumID)
 }
 
 // beginRange adds an empty range at position, which is confirmed, unless the replica reaches it.

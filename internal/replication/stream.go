@@ -258,7 +258,7 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 		s.isStarted, s.sentHorizon, s.sentRecord = true, 0, o.group.metadata.Record
 		s.sentCopies, s.isStandbySentAsComplete = s.listOtherCopies(now), false
 		appendCommand(&wire.StreamCommand{CompleteCopies: s.sentCopies, IsStandbyComplete: s.takeStandbyChange(), Start: &wire.StreamStart{
-			Record: o.group.metadata.Record, FollowerNumber: s.follower.Number,
+			Record: o.group.metadata.Record, FollowerNumber: s.follower.Number, QuorumId: o.group.epochQuorumID,
 			Position: uint64(s.position), OwnerEnd: uint64(o.appended), IsProbe: !s.isActive,
 			RequiredThrough: uint64(s.getRequiredEnd(now)), OverdueThrough: uint64(s.getMarginEnd(now)), Confirmed: new(uint64(o.confirmed)),
 		}})

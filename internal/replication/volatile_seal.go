@@ -82,7 +82,7 @@ func (e *Engine) noteVolatileSeals(own *wire.NodeRecord) {
 	}
 }
 
-// isGrantorListed reports whether the directory is recent enough for grant to be a lease.
+// isGrantorListed reports whether the directory and the records are recent enough for grant to be a lease.
 func (p *peer) isGrantorListed(grant *wire.LeaseGrant) bool {
-	return !p.isRemote() || grant.MinListedIncarnation <= p.record.GetIncarnation()
+	return !p.isRemote() || grant.MinListedIncarnation <= p.record.GetIncarnation() && !p.engine.lacksGrantQuorum(grant)
 }

@@ -1040,6 +1040,9 @@ type LeaseGrant struct {
 	PauseNanoseconds int64 `protobuf:"varint,480,opt,name=pause_nanoseconds,json=pauseNanoseconds,proto3" json:"pause_nanoseconds,omitempty"`
 	// The grant is no lease while the receiver's directory lists the grantor with a lower incarnation.
 	MinListedIncarnation uint64 `protobuf:"varint,620,opt,name=min_listed_incarnation,json=minListedIncarnation,proto3" json:"min_listed_incarnation,omitempty"`
+	// The grant is no lease until the receiver has the records of this rebuilt quorum, or of a later one. 0 before any rebuild.
+	QuorumId         uint64 `protobuf:"fixed64,700,opt,name=quorum_id,json=quorumId,proto3" json:"quorum_id,omitempty"`
+	QuorumGeneration uint64 `protobuf:"varint,701,opt,name=quorum_generation,json=quorumGeneration,proto3" json:"quorum_generation,omitempty"`
 	// As in LeaseRequest.
 	IsFetchingPrimaryTail bool `protobuf:"varint,720,opt,name=is_fetching_primary_tail,json=isFetchingPrimaryTail,proto3" json:"is_fetching_primary_tail,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -1135,6 +1138,20 @@ func (x *LeaseGrant) GetPauseNanoseconds() int64 {
 func (x *LeaseGrant) GetMinListedIncarnation() uint64 {
 	if x != nil {
 		return x.MinListedIncarnation
+	}
+	return 0
+}
+
+func (x *LeaseGrant) GetQuorumId() uint64 {
+	if x != nil {
+		return x.QuorumId
+	}
+	return 0
+}
+
+func (x *LeaseGrant) GetQuorumGeneration() uint64 {
+	if x != nil {
+		return x.QuorumGeneration
 	}
 	return 0
 }
@@ -1472,7 +1489,9 @@ type StreamStart struct {
 	// The records through this sequence are acknowledged and late. Even a full store takes them.
 	OverdueThrough uint64 `protobuf:"varint,20,opt,name=overdue_through,json=overdueThrough,proto3" json:"overdue_through,omitempty"`
 	// The owner's `confirmed`. Absent in an earlier release.
-	Confirmed     *uint64 `protobuf:"varint,90,opt,name=confirmed,proto3,oneof" json:"confirmed,omitempty"`
+	Confirmed *uint64 `protobuf:"varint,90,opt,name=confirmed,proto3,oneof" json:"confirmed,omitempty"`
+	// The last rebuilt quorum that has assigned this epoch to the owner, or 0.
+	QuorumId      uint64 `protobuf:"fixed64,700,opt,name=quorum_id,json=quorumId,proto3" json:"quorum_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1559,6 +1578,13 @@ func (x *StreamStart) GetOverdueThrough() uint64 {
 func (x *StreamStart) GetConfirmed() uint64 {
 	if x != nil && x.Confirmed != nil {
 		return *x.Confirmed
+	}
+	return 0
+}
+
+func (x *StreamStart) GetQuorumId() uint64 {
+	if x != nil {
+		return x.QuorumId
 	}
 	return 0
 }
@@ -3211,7 +3237,7 @@ const file_peer_proto_rawDesc = "" +
 	"\tGroupSeal\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x126\n" +
-	"\acatalog\x18\x03 \x01(\v2\x1c.epochvol.wire.ExportCatalogR\acatalog\"\xc4\x03\n" +
+	"\acatalog\x18\x03 \x01(\v2\x1c.epochvol.wire.ExportCatalogR\acatalog\"\x90\x04\n" +
 	"\n" +
 	"LeaseGrant\x12)\n" +
 	"\x10send_nanoseconds\x18\x01 \x01(\x03R\x0fsendNanoseconds\x12\x19\n" +
@@ -3224,7 +3250,9 @@ const file_peer_proto_rawDesc = "" +
 	"\vlacks_lease\x18\a \x01(\bR\n" +
 	"lacksLease\x12,\n" +
 	"\x11pause_nanoseconds\x18\xe0\x03 \x01(\x03R\x10pauseNanoseconds\x125\n" +
-	"\x16min_listed_incarnation\x18\xec\x04 \x01(\x04R\x14minListedIncarnation\x128\n" +
+	"\x16min_listed_incarnation\x18\xec\x04 \x01(\x04R\x14minListedIncarnation\x12\x1c\n" +
+	"\tquorum_id\x18\xbc\x05 \x01(\x06R\bquorumId\x12,\n" +
+	"\x11quorum_generation\x18\xbd\x05 \x01(\x04R\x10quorumGeneration\x128\n" +
 	"\x18is_fetching_primary_tail\x18\xd0\x05 \x01(\bR\x15isFetchingPrimaryTail\"e\n" +
 	"\tGroupFork\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
@@ -3252,7 +3280,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vGrowthShare\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x14\n" +
-	"\x05share\x18\x03 \x01(\x01R\x05share\"\xc3\x02\n" +
+	"\x05share\x18\x03 \x01(\x01R\x05share\"\xe1\x02\n" +
 	"\vStreamStart\x122\n" +
 	"\x06record\x18\x01 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1b\n" +
@@ -3261,7 +3289,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x0ffollower_number\x18\x05 \x01(\x04R\x0efollowerNumber\x12)\n" +
 	"\x10required_through\x18\x06 \x01(\x04R\x0frequiredThrough\x12'\n" +
 	"\x0foverdue_through\x18\x14 \x01(\x04R\x0eoverdueThrough\x12!\n" +
-	"\tconfirmed\x18Z \x01(\x04H\x00R\tconfirmed\x88\x01\x01B\f\n" +
+	"\tconfirmed\x18Z \x01(\x04H\x00R\tconfirmed\x88\x01\x01\x12\x1c\n" +
+	"\tquorum_id\x18\xbc\x05 \x01(\x06R\bquorumIdB\f\n" +
 	"\n" +
 	"_confirmed\"\xd2\x05\n" +
 	"\rStreamCommand\x12\x19\n" +

@@ -24,6 +24,6 @@ A mirror that returns late may have the only evidence of the restore. The copy o
 
 The report still said `complete` during that wait, with the restored owner's shorter count. `AwaitsOldMirror` now keeps it `open`. A restart cannot be told from a restore, so this also delays correct lists until the mirror returns or is removed.
 
-**Not done.** The downtime of a holder does not count while its whole region is `failed`.
+A holder in a `failed` region was [replaced only after a later fix](drain-waits-for-failed-region.md).
 
 **Tests.** In `test/simulation/archive_holder_test.go`: the three scenarios that use `listLostWritesThroughMirror`, and `TestDeadNodesCopyOfLostWritesIsReplaced`. All failed before the fix.

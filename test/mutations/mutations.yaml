@@ -5848,11 +5848,53 @@
       old: " || replica.IsVolatile && replica.getEnd() > choice.fork"
       new: ""
 - name: restart-without-followers-after-rebuild
-  rule: After a rebuild, a running owner needs the seal of a follower
-  test: TestRunningOwnerWaitsForAFollowerAfterRebuild
+  rule: After a rebuild that has not fenced two regions, a running owner needs the seal of a follower
+  test: TestRunningOwnerWaitsForAFollowerAfterUnfencedRebuild
   edits:
-    - file: internal/coordinator/fencing_followers.go
-      old: " && r.record.MinNextEpoch == 0"
+    - file: internal/coordinator/rebuild.go
+      old: "return c.cluster.GetIsRebuildFenced() &&"
+      new: "return true &&"
+- name: restart-before-second-region-joins
+  rule: An epoch begins without a follower only once two regions store the rebuilt quorum
+  test: TestRunningOwnerWaitsUntilTwoRegionsStoreTheRebuiltQuorum
+  edits:
+    - file: internal/coordinator/rebuild.go
+      old: "n.region != ownerRegion && c.hasStored(n, 1)"
+      new: "c.hasStored(n, 1)"
+- name: fenced-node-adopts-epoch
+  rule: A node that a rebuild has read adopts no epoch of the lost quorum
+  test: TestForgottenEpochGetsNoFollowerThatRebuildHasRead
+  edits:
+    - file: internal/replication/lost_quorum.go
+      old: "return e.rebuildFence != nil &&"
+      new: "return false &&"
+- name: rebuilt-node-follows-forgotten-epoch
+  rule: A node of a rebuilt quorum follows no epoch that only the lost one has
+  test: TestForgottenEpochGetsNoFollowerAfterRebuild
+  edits:
+    - file: internal/replication/lost_quorum.go
+      old: "return e.identity.QuorumGeneration == 0 ||"
+      new: "return true ||"
+- name: lease-from-later-quorum
+  rule: An owner takes no lease from a node of a later quorum
+  test: TestOldOwnerTakesNoLeaseAfterRebuildHasForgottenVolatileSeal
+  edits:
+    - file: internal/replication/lost_quorum.go
+      old: "return grant.QuorumId != 0 &&"
+      new: "return false &&"
+- name: fenced-node-grants-to-absent-owner
+  rule: A node that a rebuild has read gives no lease to an absent owner
+  test: TestAbsentOwnerTakesNoLeaseFromForgottenFollower
+  edits:
+    - file: internal/replication/lost_quorum.go
+      old: "case slices.Contains(fence.GetAbsentNodeNames(), p.name):"
+      new: "case slices.Contains(fence.GetAbsentNodeNames(), p.name) && false:"
+- name: late-rebuild-fence
+  rule: A late fence does not end the rebuilt quorum
+  test: TestLateRebuildFenceIsIgnored
+  edits:
+    - file: internal/replication/lost_quorum.go
+      old: " || fence.EndedQuorumId != e.identity.QuorumId"
       new: ""
 - name: earlier-release-after-volatile-seal
   rule: A node that has answered a seal from memory is not registered as 77829a80

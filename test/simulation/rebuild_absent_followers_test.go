@@ -7,7 +7,7 @@ import (
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/coordinator"
-	"github.com/epochvol/epochvol/test/knownissue"
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
 // loseQuorumAndFollowers loses east, so that both remote followers of the owner in north are in west.
@@ -25,26 +25,45 @@ func (c *scenario) loseQuorumAndFollowers() {
 func TestRebuildFromTwoRegionsServesVolumeWhoseFollowersAreInTheThird(t *testing.T) {
 	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
 		c.loseQuorumAndFollowers()
-		c.rebuildQuorum(c.task)
-		knownissue.ExpectFailure(t, "A rebuild blocks a volume whose remote followers are both in the absent region",
-			c.checkWritableWithin(promisedRecoveryTime), `not served.*west-\d.*cannot be sealed`)
+		if warnings := c.rebuildAndListWarnings(); strings.Contains(warnings, "waits") {
+			c.reportFailure("the warnings are %q, expected no waiting volume", warnings)
+		}
+		c.requireSuccess(c.checkWritableWithin(promisedRecoveryTime))
 	})
 }
 
-// The absent region may store a later epoch, which can begin to serve when it returns.
-func TestRunningOwnerWaitsForAFollowerAfterRebuild(t *testing.T) {
+func (c *scenario) rebuildAndListWarnings() string {
+	var response *epochvolv1.RebuildQuorumResponse
+	c.waitUntil(c.task, recoveryTimeout, func() (err error) {
+		response, err = callAdmin(c.simulation, c.task, (*coordinator.Coordinator).RebuildQuorum, &epochvolv1.RebuildQuorumRequest{RequestId: 1})
+		return err
+	})
+	return strings.Join(response.Warnings, "\n")
+}
+
+// A node in east answers as 77829a80 does, and so could follow an epoch that only the absent region stores.
+func TestRunningOwnerWaitsForAFollowerAfterUnfencedRebuild(t *testing.T) {
 	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
 		c.loseQuorumAndFollowers()
-		var response *epochvolv1.RebuildQuorumResponse
-		c.requireEpochUnchanged(func() {
-			c.waitUntil(c.task, recoveryTimeout, func() (err error) {
-				response, err = callAdmin(c.simulation, c.task, (*coordinator.Coordinator).RebuildQuorum, &epochvolv1.RebuildQuorumRequest{RequestId: 1})
-				return err
-			})
-		})
-		if !strings.Contains(strings.Join(response.Warnings, "\n"), "volume first waits until node west-") {
-			c.reportFailure("the warnings are %q, expected the node that the volume waits for", response.Warnings)
+		c.network.editResponse = func(from *node, response *wire.NodeResponse) {
+			if from == c.owner && response.Dump != nil {
+				response.Dump.IsFenced = false
+			}
 		}
+		c.requireEpochUnchanged(func() {
+			if warnings := c.rebuildAndListWarnings(); !strings.Contains(warnings, "volume first waits until node west-") {
+				c.reportFailure("the warnings are %q, expected the node that the volume waits for", warnings)
+			}
+		})
+	})
+}
+
+// A second rebuild without north would not learn of the first one, and would choose the same epoch.
+func TestRunningOwnerWaitsUntilTwoRegionsStoreTheRebuiltQuorum(t *testing.T) {
+	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
+		c.loseQuorumAndFollowers()
+		c.network.isCallLost = func(to *node, request *wire.NodeRequest) bool { return to.region == east && request.GetDump() == nil }
+		c.requireEpochUnchanged(func() { c.rebuildQuorum(c.task) })
 	})
 }
 

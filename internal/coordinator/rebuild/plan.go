@@ -23,6 +23,8 @@ type Plan struct {
 	// Obstacles say why the plan may lack a group or an epoch. Only a forced rebuild ignores them.
 	Obstacles []string
 	Warnings  []string
+	// IsFenced means that every node of two regions has its records, and has accepted the rebuild's fence.
+	IsFenced bool
 
 	nodes           map[string]*wire.NodeRecord
 	groups          []*rebuiltGroup // Sorted by ID.
@@ -50,13 +52,32 @@ func NewPlan(cluster *wire.ClusterRecord, nodes []*wire.NodeRecord, dumps []Dump
 	for _, name := range unknownNodes {
 		warnings = append(warnings, fmt.Sprintf("node %s is not in the configuration, so its records were not read", name))
 	}
-	plan.Warnings = slices.Concat(warnings, plan.Warnings, plan.listWaitingGroups(dumps))
 	plan.Obstacles = listObstacles(cluster, members, dumps, unknownNodes)
-	plan.QuorumGeneration = cluster.QuorumGeneration + 1
-	for _, dump := range dumps {
-		plan.QuorumGeneration = max(plan.QuorumGeneration, dump.Node.QuorumGeneration+1)
-	}
+	plan.IsFenced = len(plan.Obstacles) == 0 && countUnfencedRegions(cluster, members, dumps) <= 1
+	plan.Warnings = slices.Concat(warnings, plan.Warnings, plan.listWaitingGroups(dumps))
+	plan.QuorumGeneration = max(cluster.QuorumGeneration+1, getNextGeneration(dumps))
 	return plan
+}
+
+func getNextGeneration(dumps []Dump) (generation uint64) {
+	for _, dump := range dumps {
+		generation = max(generation, dump.Node.QuorumGeneration+1)
+	}
+	return generation
+}
+
+// countUnfencedRegions counts those with a node that is silent, has an empty store, or has ignored the fence.
+func countUnfencedRegions(cluster *wire.ClusterRecord, nodes []*wire.NodeRecord, dumps []Dump) int {
+	isFenced, regions := map[string]bool{}, map[string]bool{}
+	for _, dump := range dumps {
+		isFenced[dump.Node.NodeName] = dump.IsFenced && HoldsForeignRecords(cluster, dump.Status)
+	}
+	for _, n := range nodes {
+		if !isFenced[n.Name] {
+			regions[n.Region] = true
+		}
+	}
+	return len(regions)
 }
 
 // listWaitingGroups returns a warning for each group whose recovery needs a node that has not answered.
@@ -66,6 +87,9 @@ func (p *Plan) listWaitingGroups(dumps []Dump) (warnings []string) {
 		hasAnswered[dump.Node.NodeName] = true
 	}
 	for _, g := range p.groups {
+		if owner := p.nodes[g.record.Owner.Node]; p.IsFenced && owner.GetProcessId() != 0 && owner.Incarnation == g.record.GetEpochIncarnation() {
+			continue
+		}
 		var names []string
 		for _, follower := range g.record.Followers {
 			if follower.Member.Region != g.record.Owner.Region && follower.State == wire.FollowerState_FOLLOWER_STATE_COUNTED {

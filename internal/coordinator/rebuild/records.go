@@ -48,12 +48,14 @@ func deriveRecords(nodes []*wire.NodeRecord, dumps []Dump, emptyQuorumID uint64)
 	plan.resolveNameClashes()
 	plan.inferIdentities(dumps)
 	plan.applyStatuses(dumps, emptyQuorumID)
+	generation := getNextGeneration(dumps)
 	for _, g := range plan.groups {
-		record := g.record
+		// Each quorum since that of the group's holder may have raised the counters on an absent node.
+		record, margin := g.record, CounterMargin*(generation-g.holder.QuorumGeneration)
 		// No incarnation is 0, so the planner recovers the group to its owner, in a new epoch and without loss.
 		record.EndedOwnerIncarnation = record.GetEpochIncarnation()
 		record.OwnerIncarnation, record.Revision = 0, 0
-		record.Version, record.MinNextEpoch = record.Version+CounterMargin, max(record.Epoch, record.MinNextEpoch)+CounterMargin
+		record.Version, record.MinNextEpoch = record.Version+margin, max(record.Epoch, record.MinNextEpoch)+margin
 		// A replica can hold the pin of a snapshot, or the blocks of a member, that the rebuild has forgotten.
 		record.LastSnapshotId += CounterMargin
 		// An unreachable owner may have reset a remote copy under a later record.

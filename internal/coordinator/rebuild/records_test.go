@@ -46,3 +46,15 @@ func TestRebuildExceedsTheCountersOfEveryRecord(t *testing.T) {
 		t.Errorf("the rebuilt record is {%v}, expected epoch 2 with counters above those of {%v}", record, forced)
 	}
 }
+
+// The first rebuild has given an epoch to an owner that the second one does not read. Only a node without the group has joined it.
+func TestRebuildExceedsTheCountersOfAQuorumThatNoHolderHasJoined(t *testing.T) {
+	dumps := []Dump{newTestDump(nil, &wire.ReplicaMetadata{Record: createTestRecord(1, 1, 5, "db", 1)}), newTestDump(nil)}
+	for index := range dumps {
+		dumps[index].Status, dumps[index].Node.QuorumGeneration = &wire.NodeStatus{}, uint64(index)
+	}
+	record := deriveRecords(nil, dumps, 0).groups[0].record
+	if record.MinNextEpoch < 1+2*CounterMargin || record.Version < 5+2*CounterMargin {
+		t.Errorf("the rebuilt record is {%v}, expected counters above the first rebuild's by %d", record, CounterMargin)
+	}
+}
