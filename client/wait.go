@@ -231,7 +231,7 @@ func (c *Client) WaitUntilNodesDrained(ctx context.Context, names []string, repo
 }
 
 func (c *Client) waitUntilRolesRemoved(ctx context.Context, names []string, reportProgress ProgressFunc) error {
-	maxRoleCount := 0
+	maxRoleCount, wasDraining := 0, map[string]bool{}
 	return pollUntilComplete(ctx, reportProgress, func() (Progress, error) {
 		status, err := c.GetStatus(ctx, &epochvolv1.GetStatusRequest{})
 		if err != nil {
@@ -243,6 +243,10 @@ func (c *Client) waitUntilRolesRemoved(ctx context.Context, names []string, repo
 			if err != nil {
 				return Progress{}, err
 			}
+			if wasDraining[name] && node.GetState() == "up" {
+				return Progress{}, connect.NewError(connect.CodeAborted, fmt.Errorf("the drain of node %s was cancelled", name))
+			}
+			wasDraining[name] = wasDraining[name] || node.GetState() == "draining"
 			if roleCount == 0 || node.GetBlockedReason() != "" {
 				progress.Detail = describeDrainingNode(node)
 			}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
@@ -143,7 +144,7 @@ func (a *application) waitWithProgress(ctx context.Context, timeout time.Duratio
 	if reporter != nil {
 		reporter.Close()
 	}
-	if errors.Is(err, errCloneAbandoned) {
+	if errors.Is(err, errCloneAbandoned) || connect.CodeOf(err) == connect.CodeAborted {
 		return fmt.Errorf("%s: %w", description, err)
 	} else if err != nil {
 		return fmt.Errorf("%s: %w\nThe change is recorded and the cluster continues with it; see `epochvol status`", description, err)

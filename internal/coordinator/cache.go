@@ -77,7 +77,9 @@ type region struct {
 	state    wire.RegionState
 	revision int64
 	// changeTime is when this coordinator saw the state change.
-	changeTime          time.Duration
+	changeTime time.Duration
+	// returnTime is changeTime without the end of a resynchronization, which gives no node time to start.
+	returnTime          time.Duration
 	nodes               []*node // Sorted by name.
 	lostOwners          []string
 	pendingReplicaCount int
@@ -342,6 +344,9 @@ func (c *Coordinator) applyRegion(name string, event quorum.Event) error {
 	err := proto.Unmarshal(event.Value, record)
 	if r.revision == 0 || r.state != record.State || slices.Equal(r.lostOwners, record.LostOwners) {
 		r.changeTime = c.getTime()
+		if r.state != wire.RegionState_REGION_STATE_RESYNCING || record.State != wire.RegionState_REGION_STATE_ACTIVE {
+			r.returnTime = r.changeTime
+		}
 	}
 	r.state, r.revision, r.lostOwners = record.State, event.Revision, record.LostOwners
 	c.pass = nil

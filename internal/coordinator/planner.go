@@ -127,6 +127,8 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 			isOwnerAbandoned := cause != causeRestart && c.findStore(g.record.Owner).isInCrashLoop()
 			if isOwnerAbandoned || !isAwaitingFollower && !c.isAwaitingLocalReplica(g.record, now) {
 				recoveries = append(recoveries, c.newRecovery(g, cause))
+			} else {
+				g.notePostponedRecovery()
 			}
 			continue
 		}

@@ -110,7 +110,7 @@ func (c *Coordinator) getDowntime(n *node, now time.Duration) time.Duration {
 	if n.region.state == wire.RegionState_REGION_STATE_FAILED {
 		return 0
 	}
-	downtime := now - max(n.lastUpTime, c.observationStart, n.region.changeTime)
+	downtime := now - max(n.lastUpTime, c.observationStart, n.region.returnTime)
 	if n.status == nil && downtime >= replyTimeout {
 		// Otherwise each new leader would start node_timeout again.
 		return max(downtime, min(n.getSilenceInRegion(now), now-n.remoteContactTime))

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"fmt"
 	"time"
 )
 
@@ -30,6 +31,14 @@ func (g *group) recordRecoveryFailure(err error) {
 		failure = recoveryFailureBlocked
 	}
 	g.blockedReason, g.recoveryFailure = err.Error(), max(g.recoveryFailure, failure)
+}
+
+// notePostponedRecovery follows the restart of the owner, which outdates the result of an earlier attempt.
+func (g *group) notePostponedRecovery() {
+	if g.recoveryFailure == recoveryFailureBlocked {
+		g.recoveryFailure = recoveryFailureTransient
+		g.blockedReason = fmt.Sprintf("node %s has restarted, and waits up to node_timeout for its mirror and its starting followers", g.record.Owner.Node)
+	}
 }
 
 // getRecoveryState returns recoveryStateBlocked only while g needs a recovery and an attempt has been

@@ -39,3 +39,19 @@ func TestBlockedDrainDoesNotCountAsBlockedRecovery(t *testing.T) {
 		c.requireRecoveryState("blocked")
 	})
 }
+
+func TestReturnedOwnerEndsTheBlockedState(t *testing.T) {
+	runScenario(t, 3, time.Minute, func(c *scenario) {
+		c.callFaultPercent = 0
+		c.stopNode(c.waitUntilMirrorComplete())
+		c.owner.killProcess()
+		c.beginOutage(c.owner, c.timeouts.NodeTimeout+10*time.Second)
+		c.waitUntilBlockedReason("recovery waits")
+		c.requireRecoveryState("blocked")
+		c.waitUntilTrue("the owner has restarted", func() bool { return c.owner.instance != nil })
+		c.task.SleepFor(c.timeouts.NodeTimeout / 2)
+		c.requireRecoveryState("pending")
+		c.waitUntilBlockedReason("has restarted")
+		c.requireSuccess(c.checkWritableWithin(c.timeouts.NodeTimeout))
+	})
+}
