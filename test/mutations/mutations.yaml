@@ -5983,3 +5983,10 @@
     - file: internal/replication/transfer_node.go
       old: "if request.AcceptsNextEpoch {"
       new: "if false {"
+- name: deferred-stream-start-is-not-repeated
+  rule: A stream that a follower has deferred starts once the follower has the record
+  test: TestStreamWithoutQuorumStartsAfterFollowersAssignment
+  edits:
+    - file: internal/replication/control.go
+      old: "e.repeatDeferredStart(record)"
+      new: ""

@@ -205,3 +205,26 @@ func TestRefusedRebuildStopsNoOwner(t *testing.T) {
 		c.rebuildQuorum(c.task)
 	})
 }
+
+// An owner that gets no generation names no quorum in its streams, like one of 77829a80. They precede the followers' records.
+func TestStreamWithoutQuorumStartsAfterFollowersAssignment(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.loseQuorum()
+		c.rebuildQuorum(c.task)
+		c.waitUntilEpoch(2)
+		c.waitUntilRepaired()
+		assignmentTime := c.now + time.Second
+		c.network.isCallLost = func(to *node, request *wire.NodeRequest) bool {
+			assignment := request.GetSynchronize().GetAssignment()
+			if assignment != nil && to == c.owner {
+				assignment.QuorumGeneration = 0
+			}
+			return assignment != nil && to != c.owner && c.now < assignmentTime
+		}
+		c.requireSuccess(c.createVolume("second"))
+		c.waitUntilTrue("a follower confirms the fork", func() bool { return c.groups[1].getCurrentEpoch().isForkConfirmed })
+		if delay := c.now - assignmentTime; delay < 0 || delay > 4*time.Second {
+			c.reportFailure("the fork is confirmed %s after the followers' assignments resume, expected 0 to 4s", delay)
+		}
+	})
+}
