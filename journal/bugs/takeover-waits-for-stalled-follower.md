@@ -22,7 +22,7 @@
 
 The epoch commits only while the node's record still has the incarnation that answered. An owner of 77829a80 ignores the rule, so its followers give no usable answer from memory.
 
-**A fetch** leaves a stalled source after about 5 s, since that node is silent from 2 s on. The suspected 20 s did not show. But the next attempt needed that node's seal, and now omits it as a source: `TestFetchLeavesAStalledSource` measures a takeover of about 9 s.
+**A fetch** leaves a stalled source after about 5 s, since that node is silent from 2 s on. The suspected 20 s did not show. But the next attempt needed that node's seal, and now omits it as a source: `TestFetchLeavesAStalledSource` measures a takeover of about 9 s, and fails if the recovery refuses the answer from memory.
 
 **A stalled mirror** at first still delayed the takeover until `node_timeout`, for fear of moving the volumes of a loaded fleet, whose disks stall for seconds. Now the sealed recovery continues as the one that `node_timeout` would start (`coordinator/stalled_mirror.go`). Four conditions answer that fear.
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -125,6 +126,29 @@ func TestRegionWaitsForStandbyThatGetsItsRoleBack(t *testing.T) {
 		c.quorum.commitDelay = time.Second
 		c.waitUntilStandbyIs(c.standby)
 		c.quorum.commitDelay = 0
+		c.requireResyncingAfter(5 * time.Second)
+	})
+}
+
+// A chosen standby region has a rule of its own, which hides that for a former standby.
+func TestRegionThatWasNotChosenWaitsForItsFormerStandby(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.selectVolumeWithoutChosenRegion()
+		for _, other := range c.groups[:len(c.groups)-1] {
+			c.deleteVolume(other.record.Volumes[0].Name)
+		}
+		requireCommand(c, (*coordinator.Coordinator).UpdateVolume, &epochvolv1.UpdateVolumeRequest{
+			RequestId: c.random.Uint64(), Name: c.group.record.Volumes[0].Name, RemoteCopies: 1,
+		})
+		c.cluster.Timeouts.RebuildDelay = 10 * time.Second
+		c.blockBackfills()
+		c.cutRegionPower(north, 30*time.Second)
+		c.cutLink(east, north, 50*time.Second)
+		c.writeBlocks(2, 3)
+		c.waitUntilStandbyIs(c.witness)
+		c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_RESYNCING)
+		c.requireResyncingAfter(5 * time.Second)
+		c.waitUntilStandbyIs(c.standby)
 		c.requireResyncingAfter(5 * time.Second)
 	})
 }

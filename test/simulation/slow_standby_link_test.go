@@ -115,14 +115,19 @@ func TestLossWindowHoldsThroughARestartOnASharedUplink(t *testing.T) {
 // North is late, and the link to west needs most of the loss window for its own volumes.
 func TestDuplicateTailsDoNotDelayPrimaryTails(t *testing.T) {
 	runScenario(t, 2, time.Minute, func(c *scenario) {
-		load := slowLinkLoads["four volumes on two links"]
+		load := slowLinkLoads["forty volumes on two links"]
 		connections := load.prepareVolumes(c)
 		load.start(c, connections)
+		c.task.SleepFor(load.worstDelay)
+		var westConnections []*connection
+		for index := 1; index < len(connections); index += 2 {
+			westConnections = append(westConnections, connections[index])
+		}
 		c.markRegionImpaired(east, 3*lossWindow) // The volumes with a standby in north exceed the loss window.
 		c.network.linkBytesPerSecond[east][north] = 20_000
 		c.rescheduleQueuedPackets()
-		c.crashOwner(untilEnd)
-		c.requireLagWithinLossWindow(t, []*connection{connections[1], connections[3]})
+		ownerInterruptions["power loss"](c)
+		c.requireLagWithinLossWindow(t, westConnections)
 		c.network.linkBytesPerSecond[east][north] = 0
 		c.rescheduleQueuedPackets()
 	})

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -119,8 +120,13 @@ func TestFetchLeavesAStalledSource(t *testing.T) {
 			c.reportFailure("the mirror has the ranges %v, expected a copy through sequence 2", ranges)
 		}
 		var stalled *node
+		var lastSources []*wire.FetchSource
 		c.network.isCallLost = func(_ *node, request *wire.NodeRequest) bool {
-			if fetches := request.GetFetch().GetGroups(); len(fetches) > 0 && stalled == nil {
+			fetches := request.GetFetch().GetGroups()
+			if len(fetches) > 0 {
+				lastSources = fetches[0].Sources
+			}
+			if len(fetches) > 0 && stalled == nil {
 				stalled = c.findNode(fetches[0].Sources[0].Node)
 				c.incrementFor(&stalled.instance.diskStallCount, untilEnd)
 				c.blockSessions(nil)
@@ -130,6 +136,8 @@ func TestFetchLeavesAStalledSource(t *testing.T) {
 		c.requireSuccess(c.checkOwnerCrash(2 * promisedTakeoverTime))
 		if stalled == nil || !c.isOwnedBy(mirror) {
 			c.reportFailure("expected the mirror %s as the owner after a stalled fetch: %s", mirror.name, describeRecord(c.group.record))
+		} else if slices.ContainsFunc(lastSources, func(source *wire.FetchSource) bool { return source.Node == stalled.name }) {
+			c.reportFailure("the last fetch has the sources %v, expected none on the stalled node %s", lastSources, stalled.name)
 		}
 	})
 }
