@@ -102,7 +102,7 @@ func (a *application) printDrill(drill *epochvolv1.UpdateDrillResponse) error {
 		loss = fmt.Sprintf("%s (lag %s)", formatQuantity(drill.GetLostWriteCount(), "acknowledged write"), formatOptionalSeconds(drill.LagSeconds))
 	}
 	fields := [][2]string{
-		{"Standby", formatPlacement(drill.GetNode(), drill.GetRegion())},
+		{"Node", formatPlacement(drill.GetNode(), drill.GetRegion())},
 		{"Last surviving sequence", formatInteger(drill.GetSequence())},
 		{"Last surviving write", formatTimestamp(drill.GetLastSurvivingWriteTime())},
 		{"A failover would lose", loss},

@@ -178,20 +178,50 @@ func (c *Coordinator) UpdateDrill(task *eventloop.Task, request *epochvolv1.Upda
 	if err := checkTargetRestored(record, request.Target); err != nil && lifetime > 0 {
 		return nil, err
 	}
-	standby, owner := c.findStore(record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember()), c.findStore(record.Owner)
+	standby := c.findStore(record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember())
 	if request.Node != "" {
 		standby = c.nodes[request.Node] // The drill stays on its node when the group gets another standby.
 	}
 	if !standby.isReachable(c.getTime()) {
 		return nil, createError(connect.CodeUnavailable, "the standby of %s is unreachable", request.Target)
 	}
+	if lifetime == 0 || request.IsRenewal {
+		return c.updateDrillOn(task, g, standby, request)
+	}
+	return c.openDrill(task, g, standby, request)
+}
+
+// openDrill uses the witness if only that has a whole copy, since a failover would promote it.
+func (c *Coordinator) openDrill(
+	task *eventloop.Task, g *group, standby *node, request *epochvolv1.UpdateDrillRequest,
+) (response *epochvolv1.UpdateDrillResponse, err error) {
+	status := c.getStatus(g, c.getTime())
+	if status.GetIsWitnessComplete() && status.GetConfirmed() > 0 && !status.GetIsStandbyComplete() {
+		err = createIncompleteReplicaError(standby) // The floor may be too old for the standby to refuse.
+	} else if response, err = c.updateDrillOn(task, g, standby, request); !isIncompleteReplicaError(err) {
+		return response, err
+	}
+	// Without a status, the witness decides whether its copy is whole.
+	witness := c.findStore(g.record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember())
+	if request.Node != "" || !witness.isReachable(c.getTime()) || status != nil && !status.IsWitnessComplete {
+		return nil, err
+	}
+	response, witnessError := c.updateDrillOn(task, g, witness, request)
+	if isIncompleteReplicaError(witnessError) {
+		return nil, err
+	}
+	return response, witnessError
+}
+
+// updateDrillOn sends request to standby, which can be a witness or a former standby.
+func (c *Coordinator) updateDrillOn(
+	task *eventloop.Task, g *group, standby *node, request *epochvolv1.UpdateDrillRequest,
+) (_ *epochvolv1.UpdateDrillResponse, err error) {
+	record, lifetime := g.record, time.Duration(request.LifetimeSeconds)*time.Second
+	owner := c.findStore(record.Owner)
 	// A new drill keeps the volumes and sizes of the node's record.
 	hasRecord := func() bool { return c.hasApplied(standby, record.Revision) }
 	isOpening, status := lifetime > 0 && !request.IsRenewal, c.getStatus(g, c.getTime())
-	if isOpening && status.GetIsWitnessComplete() && status.GetConfirmed() > 0 && !status.GetIsStandbyComplete() {
-		// The floor may be too old to show this. A failover would promote the witness.
-		return nil, createIncompleteReplicaError(standby)
-	}
 	hadConfirmedWrites := max(g.floor, status.GetConfirmed()) > 0
 	if isOpening && !task.WaitUntil(&c.stateChanged, pollTimeout, hasRecord) {
 		return nil, createError(connect.CodeUnavailable, "the standby of %s does not have the group's record yet", request.Target)
@@ -239,6 +269,11 @@ func (c *Coordinator) UpdateDrill(task *eventloop.Task, request *epochvolv1.Upda
 
 func createIncompleteReplicaError(n *node) error {
 	return createError(connect.CodeFailedPrecondition, "the replica on node %s is not complete yet", n.record.Name)
+}
+
+// isIncompleteReplicaError accepts nil, and a node's refusal, which has only a text.
+func isIncompleteReplicaError(err error) bool {
+	return connect.CodeOf(err) == connect.CodeFailedPrecondition && strings.HasSuffix(err.Error(), "is not complete yet")
 }
 
 func (c *Coordinator) formatSnapshotURI(record *wire.GroupRecord, volume *wire.VolumeRecord, snapshot *wire.SnapshotRecord) string {

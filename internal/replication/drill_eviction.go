@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
 // A drill retains each block that its group overwrites. Those blocks are optional data, so a node
@@ -69,6 +71,17 @@ func (g *group) listSnapshotPins() (sequences []store.Sequence) {
 	}
 	slices.Sort(sequences)
 	return sequences
+}
+
+// evictWitnessDrills applies a lower limit than a standby's. The controller replaces the witness of a
+// nearly full node by an empty one, although it may have the only remote copy.
+func (e *Engine) evictWitnessDrills() {
+	for _, drill := range e.listEvictableDrills() {
+		isWitness := drill.group.membership.GetLoadRole() == wire.Role_ROLE_WITNESS
+		if usage := e.store.GetUsage(); isWitness && usage.LiveBytes > capacity.PlacementLimit.GetBytes(usage.UsableBytes) {
+			drill.group.evictDrill(drill.pin)
+		}
+	}
 }
 
 func (g *group) evictDrill(drill *temporaryPin) {

@@ -133,6 +133,7 @@ func (e *Engine) isShortOnlyForOptionalCopies() bool {
 // startEviction closes drills and then drops optional copies, one after another, until the store is below their limit.
 func (e *Engine) startEviction() {
 	s := &e.classSpace
+	e.evictWitnessDrills()
 	s.hasEvictableDrill = len(e.listEvictableDrills()) > 0
 	s.hasEvictableCopy = e.findEvictableCopy() != nil
 	if !s.hasEvictableDrill {

@@ -1463,7 +1463,8 @@
       new: ""
 - name: owner-releases-reference-copy
   rule: A witness with the reference copy is not released
-  test: TestReferenceCopyIsNotReleasedAsAWitness
+  package: ./internal/replication
+  test: TestOwnerDoesNotReleaseAWitnessWithTheReferenceCopy
   edits:
     - file: internal/replication/routing.go
       old: "witness.peer.name == o.appliedRecord.GetReferenceCopy().GetNode()"
@@ -3259,7 +3260,7 @@
       new: "return false && isStoreWorking &&"
 - name: region-ignores-returning-standby
   rule: A region stays resyncing while it may get a standby's role back
-  test: TestRegionWaitsForStandbyThatGetsItsRoleBack
+  test: TestRegionThatWasNotChosenWaitsForItsFormerStandby
   edits:
     - file: internal/coordinator/planner.go
       old: "c.findReturningStandbyRegion(g, placement); r != nil"
@@ -4723,7 +4724,7 @@
       new: "c.err"
 - name: region-ignores-unreached-former-standby
   rule: A region stays resyncing while its former standby would get its role back on its return
-  test: TestRegionWaitsForFormerStandbyThatItsOwnerHasNotReached
+  test: TestRegionThatWasNotChosenWaitsForItsFormerStandby
   edits:
     - file: internal/coordinator/reconciler/standby_region.go
       old: "return isPreferred || "
@@ -5648,6 +5649,20 @@
     - file: internal/replication/tail_recipient.go
       old: "r.firstOfferTime+maxDuplicateDelay"
       new: "r.firstOfferTime"
+- name: stalled-follower-blocks-the-next-attempt
+  rule: A recovery accepts the seal of a remote follower whose disk has stalled during the fetch
+  test: TestFetchLeavesAStalledSource
+  edits:
+    - file: internal/coordinator/fencing_followers.go
+      old: "(isRemote(follower) || follower == r.record"
+      new: "(follower == r.record"
+- name: drill-fills-a-witness
+  rule: A drill on a witness closes before the controller would replace that witness
+  test: TestDrillOnAWitnessClosesLongBeforeThatWouldBeReplaced
+  edits:
+    - file: internal/replication/eviction.go
+      old: "e.evictWitnessDrills()"
+      new: ""
 - name: late-recipient-keeps-the-tail
   rule: The other region gets a tail whose recipient will miss the deadline
   test: TestLossWindowHoldsThroughACrashBesideAnAlmostDeadStandbyLink

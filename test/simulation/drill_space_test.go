@@ -9,6 +9,7 @@ import (
 	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
 func (c *scenario) updateFillerDrill(isRenewal bool) error {
@@ -47,6 +48,27 @@ func TestDrillClosesBeforeAnyWriteIsRefused(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDrillOnAWitnessClosesLongBeforeThatWouldBeReplaced(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		c.connectToEmptyVolume()
+		c.standby, c.witness = c.findFollower(wire.Role_ROLE_STANDBY), c.findFollower(wire.Role_ROLE_WITNESS)
+		c.owner = c.findNode(c.group.record.Owner.Node)
+		end := c.writeToWitnessOnly()
+		c.task.SleepFor(10 * time.Second)
+		drill, err := c.updateDrill(&epochvolv1.UpdateDrillRequest{Target: "second"})
+		c.requireDrillOn(c.witness, uint64(end), drill, err)
+		c.writeBlocks(2)
+		for _, percent := range []capacity.Percent{capacity.PlacementLimit - 5, capacity.PlacementLimit + 1} {
+			c.fillNodeExactly(c.witness, percent)
+			c.task.SleepFor(time.Second)
+			_, err = c.updateDrill(&epochvolv1.UpdateDrillRequest{Target: "second", Node: c.witness.name, IsRenewal: true})
+			if isClosed := err != nil && strings.Contains(err.Error(), "has closed"); isClosed != (percent > capacity.PlacementLimit) {
+				c.reportFailure("the renewal returned err=%v at %d%%, expected a closed drill only above %d%%", err, percent, capacity.PlacementLimit)
+			}
+		}
+	})
 }
 
 func TestDrillStaysOpenUnlessItsSpaceIsNeeded(t *testing.T) {
