@@ -176,8 +176,12 @@ func (g *group) countUnservedVolumes(status *wire.GroupStatus) (volumeCount uint
 // describeRetainedFollowers adds to blockedReasons each draining node whose retired replica g still needs.
 func (c *Coordinator) describeRetainedFollowers(g *group, status *wire.GroupStatus, blockedReasons map[string]string) {
 	isProtected := status.GetProtection() == wire.Protection_PROTECTION_PROTECTED && c.hasAllRemoteCopies(g.record, status)
-	if isProtected && !isUnverified(g.record, g.record.FindCountedFollower(wire.Role_ROLE_STANDBY)) {
-		return
+	standby, condition := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY), "is protected"
+	if isProtected && !isUnverified(g.record, standby) {
+		if standby.GetReplacedNode() == "" {
+			return
+		}
+		condition = "has a permanent standby, which needs the return or the drain of node " + standby.ReplacedNode
 	}
 	for _, follower := range g.record.Followers {
 		if follower.State != wire.FollowerState_FOLLOWER_STATE_RETIRED || follower.HoldsCopy {
@@ -185,7 +189,7 @@ func (c *Coordinator) describeRetainedFollowers(g *group, status *wire.GroupStat
 		}
 		if n := c.findStore(follower.Member); n != nil && n.record.IsDraining && blockedReasons[n.record.Name] == "" {
 			blockedReasons[n.record.Name] = fmt.Sprintf(
-				"it keeps its replica until volume %s is protected, since a failover may need that data", g.record.Volumes[0].Name)
+				"it keeps its replica until volume %s %s, since a failover may need that data", g.record.Volumes[0].Name, condition)
 		}
 	}
 }
