@@ -27,7 +27,8 @@ type kernelDevice interface {
 	ReplaceSocket(device.Export) error
 	ReadSize() (uint64, error)
 	InitializeQueue(sizeBytes uint64) error
-	SetSize(sizeBytes uint64, reportWait func()) error
+	SetSize(sizeBytes uint64, reply *device.LastReply, reportSent func()) error
+	StartRead() (device.Operation, error)
 	FreezeQueue() (device.Freeze, error)
 	CountPendingRequests() (int, error)
 }
@@ -43,8 +44,9 @@ type kernelClient struct {
 	exportBytes uint64
 	// sizeBytes is the size of device, once that has a socket and is initialized, and otherwise 0.
 	sizeBytes uint64
-	// freeze is that of the last drain, or nil.
+	// freeze and read are those of the last drain, or nil.
 	freeze device.Freeze
+	read   device.Operation
 }
 
 // maintainDevice returns once ctx ends, or reportResult returns false for the result of a check.

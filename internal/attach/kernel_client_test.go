@@ -25,6 +25,35 @@ type fakeKernel struct {
 	sizeBytes       uint64
 	discardsSockets bool
 	sizeError       error
+	read            fakeOperation
+}
+
+// fakeOperation is done once it is closed.
+type fakeOperation chan struct{}
+
+func (o fakeOperation) GetDoneChannel() <-chan struct{} { return o }
+func (o fakeOperation) GetError() error                 { return nil }
+func (o fakeOperation) IsWaiting() bool                 { return !isClosed(o) }
+
+// FreezeQueue is that of Linux 6.1, which freezes nothing.
+func (k *fakeKernel) FreezeQueue() (device.Freeze, error) {
+	freeze := make(fakeOperation)
+	close(freeze)
+	return freeze, nil
+}
+
+func (k *fakeKernel) sendRequest(command nbd.Command, cookie uint64, length uint32) error {
+	return binary.Write(k.socket, binary.BigEndian, trimRequest{requestMagic, uint32(command), cookie, 0, length})
+}
+
+func (k *fakeKernel) StartRead() (device.Operation, error) {
+	socket, read := k.socket, make(fakeOperation)
+	k.read = read
+	go func() {
+		defer close(read)
+		_, _ = io.ReadFull(socket, make([]byte, 16+512)) // The next expectTrimReply detects an error.
+	}()
+	return read, k.sendRequest(nbd.CommandRead, 0, 512)
 }
 
 func (k *fakeKernel) ReplaceSocket(export device.Export) (err error) {
@@ -35,11 +64,16 @@ func (k *fakeKernel) ReplaceSocket(export device.Export) (err error) {
 }
 
 func (k *fakeKernel) ReadSize() (uint64, error)              { return k.sizeBytes, nil }
-func (k *fakeKernel) InitializeQueue(sizeBytes uint64) error { return k.SetSize(sizeBytes, nil) }
+func (k *fakeKernel) InitializeQueue(sizeBytes uint64) error { return k.setSize(sizeBytes) }
 func (k *fakeKernel) CountPendingRequests() (int, error)     { return 0, nil }
-func (k *fakeKernel) FreezeQueue() (device.Freeze, error)    { return nil, errors.ErrUnsupported }
 
-func (k *fakeKernel) SetSize(sizeBytes uint64, _ func()) error {
+func (k *fakeKernel) SetSize(sizeBytes uint64, _ *device.LastReply, reportSent func()) error {
+	reportSent()
+	<-k.read
+	return k.setSize(sizeBytes)
+}
+
+func (k *fakeKernel) setSize(sizeBytes uint64) error {
 	if k.sizeError == nil {
 		k.sizeBytes = sizeBytes
 	}

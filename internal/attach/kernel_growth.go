@@ -2,21 +2,25 @@ package attach
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/clock"
+	"github.com/epochvol/epochvol/internal/device"
 	"github.com/epochvol/epochvol/internal/nbd"
 )
 
-// The machine's devices hang if this process or its connection ends while device.Device.SetSize waits
-// for a request. So a busy device is drained first, while nothing depends on this process:
+// The machine's devices hang if device.Device.SetSize waits for a reply that nobody sends. So a device
+// is drained first, while nothing depends on this process:
 //
-//  1. The server withholds one reply, and a child process freezes the queue.
-//  2. The other requests end, however long that takes. The withheld reply keeps the queue frozen.
-//  3. SetSize starts, and waits only for that reply, which is sent at once.
+//  1. A child process reads a sector, and the server withholds the reply to that or another small read.
+//  2. A second child freezes the queue.
+//  3. The other requests end, however long that takes. The withheld reply keeps the queue frozen.
+//  4. SetSize starts, and waits only for that reply, which a third child sends.
 const (
 	drainPollInterval = 10 * time.Millisecond
 	// A queue is drained after idlePollCount consecutive checks without another request.
@@ -24,19 +28,22 @@ const (
 	// drainTimeout bounds the delay of the withheld reply, whose memory another request may need.
 	// The next check of the device continues the drain.
 	drainTimeout = 10 * time.Second
-	// The kernel keeps further flushes behind an unanswered one, and SetSize would wait for those. So a
-	// flush is withheld only if the device has had no other request during maxPassedFlushCount of them.
-	maxPassedFlushCount = 3
+	// Only a read is withheld, because the kernel queues flushes behind an unanswered flush or FUA write.
+	maxWithheldReadBytes = 4096
 )
 
-// replyGate can withhold one reply of a connection.
+// replyGate can withhold the replies of a connection.
 type replyGate struct {
 	isClosed atomic.Bool
 	mutex    sync.Mutex
-	// withheld is nil, or the request that sendWithheld answers.
-	withheld         *nbd.Request
-	sendWithheld     func(*nbd.Request)
-	passedFlushCount int
+	// withheld has at most one read, unless withholdsAll is set.
+	withheld     []withheldReply
+	withholdsAll bool
+}
+
+type withheldReply struct {
+	request   *nbd.Request
+	sendReply func(*nbd.Request)
 }
 
 func (g *replyGate) passReply(request *nbd.Request, sendReply func(*nbd.Request)) {
@@ -48,90 +55,123 @@ func (g *replyGate) passReply(request *nbd.Request, sendReply func(*nbd.Request)
 func (g *replyGate) withholdReply(request *nbd.Request, sendReply func(*nbd.Request)) (isWithheld bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if !g.isClosed.Load() || g.withheld != nil {
-		return false
+	isSmallRead := request.Command == nbd.CommandRead && request.Length <= maxWithheldReadBytes
+	isWithheld = g.isClosed.Load() && (g.withholdsAll || len(g.withheld) == 0 && isSmallRead)
+	if isWithheld {
+		g.withheld = append(g.withheld, withheldReply{request, sendReply})
 	}
-	if request.Command == nbd.CommandFlush && g.passedFlushCount < maxPassedFlushCount {
-		g.passedFlushCount++
-		return false
-	}
-	g.withheld, g.sendWithheld, g.passedFlushCount = request, sendReply, 0
-	return true
+	return isWithheld
 }
 
 func (g *replyGate) countWithheldReplies() int {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.withheld == nil {
-		return 0
-	}
-	return 1
+	return len(g.withheld)
 }
 
-// releaseReplies sends the withheld reply, and withholds no later one.
+// withholdAllReplies requires a withheld read, and returns it.
+func (g *replyGate) withholdAllReplies() *nbd.Request {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.withholdsAll = true
+	return g.withheld[0].request
+}
+
+// releaseReplies sends the withheld replies, and withholds no later one.
 func (g *replyGate) releaseReplies() {
 	g.mutex.Lock()
 	g.isClosed.Store(false)
-	request, sendReply := g.withheld, g.sendWithheld
-	g.withheld, g.sendWithheld = nil, nil
+	withheld := g.withheld
+	g.withheld, g.withholdsAll = nil, false
 	g.mutex.Unlock()
-	if request != nil {
-		sendReply(request)
+	for _, reply := range withheld {
+		reply.sendReply(reply.request)
 	}
 }
 
 // growDevice leaves the size as it is, without an error, if the connection ends or the drain times out.
 func (k *kernelClient) growDevice(ctx context.Context, sizeBytes uint64) error {
-	// An idle device is not drained, and may get a request at any time.
+	// A drain would otherwise stop the reads too, behind a flush that waits for another region.
 	if err := waitUntilOwnerAnswers(ctx, k.proxy.Device); err != nil {
 		return err
 	}
 	connection := k.proxy.kernelConnection.Load()
 	connection.gate.isClosed.Store(true)
 	defer connection.gate.releaseReplies()
-	if isDrained, err := k.drainQueue(ctx, connection); !isDrained {
+	isDrained, isFrozen, err := k.drainQueue(ctx, connection)
+	if !isDrained {
 		return err
 	}
-	if err := k.device.SetSize(sizeBytes, connection.gate.releaseReplies); err != nil {
+	var reply *device.LastReply
+	if isFrozen {
+		socket, content, err := connection.peer.TakeReply(connection.gate.withholdAllReplies())
+		if errors.Is(err, nbd.ErrConnectionBusy) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("take the withheld reply: %w", err)
+		}
+		defer socket.Close()
+		reply = &device.LastReply{Socket: socket, Content: content}
+	}
+	if err := k.device.SetSize(sizeBytes, reply, connection.gate.releaseReplies); err != nil {
 		return err
 	}
 	k.sizeBytes = sizeBytes
 	return nil
 }
 
-// drainQueue returns true once SetSize would wait for no request but the withheld one, on an open connection.
-func (k *kernelClient) drainQueue(ctx context.Context, connection *kernelExport) (isDrained bool, err error) {
+// drainQueue returns isDrained=true once SetSize would wait for no request but the withheld one, on an open
+// connection. isFrozen is false then if this kernel waits for no request at all.
+func (k *kernelClient) drainQueue(ctx context.Context, connection *kernelExport) (isDrained, isFrozen bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
-	isFreezing := false
+	isFreezeNew := false
 	for idleCount := 0; idleCount < idlePollCount; idleCount++ {
 		if !clock.SleepFor(ctx, drainPollInterval) || isClosed(connection.closed) {
-			return false, nil
+			return false, false, nil
 		}
-		withheldCount := connection.gate.countWithheldReplies()
-		if withheldCount > 0 && !isFreezing {
-			if k.freeze == nil || isClosed(k.freeze.GetDoneChannel()) {
-				if k.freeze, err = k.device.FreezeQueue(); err != nil {
-					return false, err
+		if connection.gate.countWithheldReplies() == 0 {
+			if err := k.requestRead(); err != nil {
+				return false, false, err
+			}
+			idleCount = -1
+			continue
+		}
+		if k.freeze == nil || isClosed(k.freeze.GetDoneChannel()) {
+			if isFreezeNew {
+				if err := k.freeze.GetError(); err != nil {
+					return false, false, fmt.Errorf("freeze the device's queue: %w", err)
 				}
+				return true, false, nil
 			}
-			isFreezing, idleCount = true, 0
-		}
-		if isFreezing && isClosed(k.freeze.GetDoneChannel()) { // This kernel waits for no request.
-			if err := k.freeze.GetError(); err != nil {
-				return false, fmt.Errorf("freeze the device's queue: %w", err)
+			if k.freeze, err = k.device.FreezeQueue(); err != nil {
+				return false, false, err
 			}
-			return true, nil
+			isFreezeNew, idleCount = true, 0
 		}
 		pendingCount, err := k.device.CountPendingRequests()
 		if err != nil {
-			return false, err
+			return false, false, err
 		}
-		if pendingCount > withheldCount || connection.queue.requestCount.Load() > 0 || isFreezing && !k.freeze.IsWaiting() {
+		if pendingCount > 1 || connection.queue.requestCount.Load() > 0 || !k.freeze.IsWaiting() {
 			idleCount = -1
 		}
 	}
-	return true, nil
+	return true, true, nil
+}
+
+// requestRead starts a read, unless one is in progress. It returns the error of the previous one once.
+func (k *kernelClient) requestRead() (err error) {
+	if k.read != nil && !isClosed(k.read.GetDoneChannel()) {
+		return nil
+	}
+	// The volume's own errors are replies, which the gate withholds too.
+	if previous := k.read; previous != nil && previous.GetError() != nil && !errors.Is(previous.GetError(), syscall.EIO) {
+		k.read = nil
+		return fmt.Errorf("read the device's first sector: %w", previous.GetError())
+	}
+	k.read, err = k.device.StartRead()
+	return err
 }
 
 // waitForFreeze keeps a stopping process from leaving a child that waits for its replies.

@@ -3,10 +3,13 @@ package attach
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/epochvol/epochvol/internal/device"
 	"github.com/epochvol/epochvol/internal/nbd"
@@ -14,60 +17,68 @@ import (
 	"github.com/epochvol/epochvol/test/knownissue"
 )
 
-// busyKernel is a fakeKernel that freezes its queue as Linux 6.12 does, and is that freeze too.
+// busyKernel is a fakeKernel that freezes its queue as Linux 6.12 does.
 type busyKernel struct {
 	*fakeKernel
 	pendingCount atomic.Int64
 	isFrozen     atomic.Bool
-	drained      chan struct{}
+	drained      fakeOperation
 	// lockedCount is how many requests SetSize has waited for.
 	lockedCount int64
+	// beforeReply runs within SetSize.
+	beforeReply func()
 }
 
+const readCookie = 1
+
 func (k *busyKernel) CountPendingRequests() (int, error) { return int(k.pendingCount.Load()), nil }
-func (k *busyKernel) IsWaiting() bool                    { return true }
-func (k *busyKernel) GetDoneChannel() <-chan struct{}    { return k.drained }
-func (k *busyKernel) GetError() error                    { return nil }
+
+func (k *busyKernel) StartRead() (device.Operation, error) {
+	return k.drained, k.sendRequest(nbd.CommandRead, readCookie, 512)
+}
 
 func (k *busyKernel) FreezeQueue() (device.Freeze, error) {
 	k.isFrozen.Store(true)
-	return k, nil
+	return k.drained, nil
 }
 
-func (k *busyKernel) SetSize(sizeBytes uint64, reportWait func()) error {
+// SetSize calls reportSent only at its end, so the server contributes nothing to the wait.
+func (k *busyKernel) SetSize(sizeBytes uint64, reply *device.LastReply, reportSent func()) error {
+	defer reportSent()
 	k.lockedCount = k.pendingCount.Load()
-	reportWait()
+	k.beforeReply()
+	if _, err := reply.Socket.Write(reply.Content); err != nil {
+		return err
+	}
 	<-k.drained
-	return k.fakeKernel.SetSize(sizeBytes, nil)
+	return k.setSize(sizeBytes)
 }
 
-// startBusyGrowth returns while the device grows. It has answered one of two requests, and the second has not arrived.
+func (k *busyKernel) receiveReplies() {
+	for header := make([]byte, 16); k.pendingCount.Load() > 0; k.pendingCount.Add(-1) {
+		_, err := io.ReadFull(k.socket, header)
+		if err == nil && binary.BigEndian.Uint64(header[8:]) == readCookie {
+			_, err = io.ReadFull(k.socket, make([]byte, 512))
+		}
+		if err != nil {
+			return
+		}
+	}
+	close(k.drained)
+}
+
+// startBusyGrowth returns while the device grows. It has answered the read, and a trim has not arrived yet.
 func startBusyGrowth(t *testing.T) (k *kernelClient, kernel *busyKernel, sendTrim func(), result chan error) {
 	owner := startGatedOwner(t)
 	k, idle := startKernelClient(t, owner)
-	kernel = &busyKernel{fakeKernel: idle, drained: make(chan struct{})}
+	kernel = &busyKernel{fakeKernel: idle, drained: make(fakeOperation), beforeReply: func() {}}
 	k.device = kernel
 	kernel.pendingCount.Store(2)
-	go func() {
-		for reply := make([]byte, 16); kernel.pendingCount.Load() > 0; kernel.pendingCount.Add(-1) {
-			if _, err := io.ReadFull(kernel.socket, reply); err != nil {
-				return
-			}
-		}
-		close(kernel.drained)
-	}()
-	var cookie uint64
-	sendTrim = func() {
-		cookie++
-		nbdtest.RequireSuccess(t, binary.Write(kernel.socket, binary.BigEndian, trimRequest{
-			Magic: requestMagic, Command: uint32(nbd.CommandTrim), Cookie: cookie, Length: 4096,
-		}))
-	}
+	go kernel.receiveReplies()
+	sendTrim = func() { nbdtest.RequireSuccess(t, kernel.sendRequest(nbd.CommandTrim, readCookie+1, 4096)) }
 	growVolume(t, owner, k.proxy.Device, 3<<30)
 	result = make(chan error, 1)
 	go func() { result <- k.updateDevice(t.Context()) }()
-	nbdtest.WaitUntil(t, "the drain has started", k.proxy.kernelConnection.Load().gate.isClosed.Load)
-	sendTrim()
 	nbdtest.WaitUntil(t, "the queue is frozen", kernel.isFrozen.Load)
 	return k, kernel, sendTrim, result
 }
@@ -82,12 +93,45 @@ func TestChangeOfSizeWaitsOnlyForWithheldReply(t *testing.T) {
 	if kernel.lockedCount != 1 || kernel.sizeBytes != 3<<30 {
 		t.Errorf("lockedCount=%d sizeBytes=%d, expected 1 and 3 GiB", kernel.lockedCount, kernel.sizeBytes)
 	}
+	kernel.expectTrimReply(0, 0) // The server has not repeated the reply.
 	var err error
 	if kernel.lockedCount > 0 {
-		err = fmt.Errorf("the driver holds its lock while it needs %d reply of this process", kernel.lockedCount)
+		err = fmt.Errorf("the driver holds its lock while it needs %d reply of a process", kernel.lockedCount)
 	}
-	knownissue.ExpectFailure(t, "A host that is killed at one instant of a resize hangs the NBD devices of Linux 6.12",
+	knownissue.ExpectFailure(t, "A kill of both a host and its child in a resize hangs the NBD devices of Linux 6.12",
 		err, "needs 1 reply")
+}
+
+// The drain cannot see a request that the kernel has not started. Its reply must not interleave with the child's.
+func TestServerSendsNothingBeforeTakenReply(t *testing.T) {
+	k, kernel, sendTrim, result := startBusyGrowth(t)
+	gate := &k.proxy.kernelConnection.Load().gate
+	gate.mutex.Lock() // It orders the assignment before SetSize.
+	kernel.beforeReply = func() {
+		if err := kernel.sendRequest(nbd.CommandTrim, readCookie+1, 4096); err != nil {
+			t.Error(err)
+		}
+		for gate.countWithheldReplies() < 2 && kernel.pendingCount.Load() > 0 {
+			time.Sleep(time.Millisecond)
+		}
+		if kernel.pendingCount.Load() == 0 {
+			t.Error("the server has sent a reply before the taken one")
+		}
+	}
+	gate.mutex.Unlock()
+	sendTrim()
+	nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, result))
+}
+
+func TestReplyIsNotTakenBesideAnotherRequest(t *testing.T) {
+	k, _, sendTrim, _ := startBusyGrowth(t)
+	connection := k.proxy.kernelConnection.Load()
+	withheld := connection.gate.withholdAllReplies()
+	sendTrim()
+	nbdtest.WaitUntil(t, "the trim's reply is withheld", func() bool { return connection.gate.countWithheldReplies() == 2 })
+	if _, _, err := connection.peer.TakeReply(withheld); !errors.Is(err, nbd.ErrConnectionBusy) {
+		t.Errorf("the error is %v, expected %q", err, nbd.ErrConnectionBusy)
+	}
 }
 
 func TestKernelDeviceKeepsItsSizeAfterItsConnectionHasClosed(t *testing.T) {
@@ -108,18 +152,17 @@ func TestDisconnectionLeavesKernelDeviceConnected(t *testing.T) {
 	kernel.expectTrimReply(0, 0)
 }
 
-func TestFlushIsWithheldOnlyIfNoOtherRequestArrives(t *testing.T) {
-	for command, expectedCount := range map[nbd.Command]int{nbd.CommandWrite: 1, nbd.CommandFlush: maxPassedFlushCount} {
-		var gate replyGate
-		gate.isClosed.Store(true)
-		sentCount := 0
-		sendReply := func(*nbd.Request) { sentCount++ }
-		gate.passReply(&nbd.Request{Command: nbd.CommandFlush}, sendReply)
-		for gate.countWithheldReplies() == 0 {
-			gate.passReply(&nbd.Request{Command: command}, sendReply)
-		}
-		if gate.releaseReplies(); sentCount != expectedCount+1 {
-			t.Errorf("command=%v sentCount=%d, expected %d replies and then the withheld one", command, sentCount, expectedCount)
-		}
+func TestOnlyOneSmallReadIsWithheld(t *testing.T) {
+	var gate replyGate
+	gate.isClosed.Store(true)
+	var sentIndexes []int
+	for index, request := range []nbd.Request{
+		{Command: nbd.CommandFlush}, {Command: nbd.CommandWrite, Length: 512}, {Command: nbd.CommandRead, Length: 8192},
+		{Command: nbd.CommandRead, Length: 4096}, {Command: nbd.CommandRead, Length: 512},
+	} {
+		gate.passReply(&request, func(*nbd.Request) { sentIndexes = append(sentIndexes, index) })
+	}
+	if gate.releaseReplies(); !slices.Equal(sentIndexes, []int{0, 1, 2, 4, 3}) {
+		t.Errorf("sentIndexes=%v, expected 3 last", sentIndexes)
 	}
 }

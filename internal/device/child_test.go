@@ -1,8 +1,10 @@
 package device
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,7 +16,7 @@ func TestChildLeavesItsControlGroupFirst(t *testing.T) {
 	directory := t.TempDir()
 	path := filepath.Join(directory, "cgroup.procs")
 	t.Setenv(childCgroupVariable, directory)
-	for _, programName := range []string{openerProgramName, rewriterProgramName} {
+	for _, programName := range slices.Collect(maps.Keys(childPrograms)) {
 		nbdtest.RequireSuccess(t, os.WriteFile(path, nil, 0o600))
 		child, err := startChild(programName, filepath.Join(directory, "absent"))
 		nbdtest.RequireSuccess(t, err)

@@ -117,12 +117,14 @@ func (d *Device) RunWhileOpen(useDevice func() error) error {
 
 // ReadFirstSector bypasses the page cache, and discards the data. It waits uninterruptibly for the
 // server, so that process must not call it.
-func (d *Device) ReadFirstSector() error {
+func (d *Device) ReadFirstSector() error { return readFirstSector(d.GetPath()) }
+
+func readFirstSector(path string) error {
 	buffer, err := unix.Mmap(-1, 0, sectorBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
-		return fmt.Errorf("allocate an aligned buffer for %s: %w", d.GetPath(), err)
+		return fmt.Errorf("allocate an aligned buffer for %s: %w", path, err)
 	}
-	file, err := os.OpenFile(d.GetPath(), os.O_RDONLY|unix.O_DIRECT, 0)
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECT, 0)
 	if err == nil {
 		_, err = file.Read(buffer)
 		err = errors.Join(err, file.Close())

@@ -19,10 +19,15 @@ const (
 	// replyProbe is the byte at probeIndex, which does not depend on the result.
 	replyProbe
 	replyAfterProbe
+	// replyNone follows TakeReply.
+	replyNone
 )
 
 // appendReply encodes the reply to a completed request.
 func appendReply(batch *outputBatch, request *serverRequest, features negotiatedFeatures) {
+	if request.replyPart == replyNone {
+		return
+	}
 	header, errno := request.header, encodeError(request.Err)
 	if errno == 0 && header.command == CommandBlockStatus && lacksExtents(&request.Request) {
 		errno = errnoIO

@@ -50,6 +50,8 @@ type requestWait struct {
 	header         requestHeader
 	// request is nil unless stage is stageExport.
 	request *Request
+	// submitted contains request, once the export has it.
+	submitted *serverRequest
 	// write is nil unless the reads of another connection may wait for the request.
 	write *unansweredWrite
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -156,4 +157,16 @@ func controlSocket(connection net.Conn, control func(descriptor int) error) (err
 		return controlErr
 	}
 	return err
+}
+
+// DuplicateSocket returns another descriptor of connection, which shares its non-blocking mode.
+func DuplicateSocket(connection net.Conn) (duplicate *os.File, _ error) {
+	err := controlSocket(connection, func(descriptor int) error {
+		descriptor, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
+		if err == nil {
+			duplicate = os.NewFile(uintptr(descriptor), "socket")
+		}
+		return err
+	})
+	return duplicate, err
 }

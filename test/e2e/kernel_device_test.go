@@ -225,12 +225,52 @@ func TestKernelDeviceSurvivesKillDuringResize(t *testing.T) {
 		echo >>/run/ended) 2>/dev/null & done`)
 	processID := h.RunScript("systemctl show --value -p MainPID epochvol-attach")
 	c.runCommand("volume", "resize", "db", "--size", "640MiB")
-	h.RunScript(`until grep -qs freeze_queue $(sed 's|.*|/proc/&/stack|' /sys/fs/cgroup/system.slice/epochvol-attach.service/cgroup.threads)
+	// The children have left the unit's control group.
+	h.RunScript(`until grep -qs freeze_queue $(sed 's|.*|/proc/&/stack|' /sys/fs/cgroup/cgroup.threads)
 		do sleep 0.1; done; epochvol attachment disconnect db; systemctl kill --signal KILL epochvol-attach`)
 	h.RunScript(fmt.Sprintf("timeout 20 sh -c 'while [ -e /proc/%s ]; do sleep 0.2; done'", processID))
 	c.runCommand("volume", "update", "db", "--max-iops", "1000")
 	h.waitForSuccess(fmt.Sprintf("[ $(cat /sys/block/%s/size) = %d ]", filepath.Base(path), 640<<20/512))
 	h.waitForSuccess("touch /run/stop /run/ended; [ $(wc -l </run/ended) = 16 ]")
+}
+
+// A FIFO in place of cgroup.procs stops each child at its start, so that the test can order the processes.
+func TestKernelDeviceSurvivesKillWhileChangeOfSizeWaits(t *testing.T) {
+	c := startCluster(t, "--nodes-per-region", "1")
+	c.createVolume("db", "512MiB", "east")
+	h := c.startGuestHostWithFiles(guest.Linux612, map[string]guest.File{
+		"/etc/systemd/system/epochvol-attach.service.d/gate.conf": {
+			Mode: 0o644, Content: []byte("[Service]\nEnvironment=EPOCHVOL_CHILD_CGROUP=/run/epochvol\n"),
+		},
+	})
+	path := h.addDevice("db")
+	h.RunScript("udevadm settle; mkfifo -m 666 /run/epochvol/cgroup.procs")
+	const functions = `host=$(systemctl show --value -p MainPID epochvol-attach)
+		admit_child() { cat /run/epochvol/cgroup.procs >/dev/null; }
+		wait_for_child() {
+			until child=$(grep -ls "^$1" $(sed 's|.*|/proc/&/cmdline|' /sys/fs/cgroup/system.slice/epochvol-attach.service/cgroup.procs) |
+				cut -d/ -f3) && [ -n "$child" ]; do sleep 0.1; done
+			echo $child >/sys/fs/cgroup/cgroup.procs
+		}
+		`
+	for index, killCommand := range []string{
+		"systemctl kill --signal KILL epochvol-attach; sleep 1; kill -CONT $child",
+		"kill -KILL $child",
+	} {
+		sizeMiB := 640 + 128*index
+		t.Logf("The device grows to %d MiB, and then: %s", sizeMiB, killCommand)
+		c.runCommand("volume", "resize", "db", "--size", fmt.Sprint(sizeMiB, "MiB"))
+		h.RunScript(functions + `for name in read-device rewrite-attribute; do wait_for_child epochvol-$name; admit_child; done
+			wait_for_child epochvol-send-reply
+			kill -STOP $host; admit_child
+			until grep -qs unix_seqpacket_recvmsg /proc/$child/task/*/stack /dev/null && grep -q '^syscw: [2-9]' /proc/$child/io; do sleep 0.1; done
+			kill -STOP $child; kill -CONT $host
+			until grep -qs nbd_genl_reconfigure /proc/$host/task/*/stack; do sleep 0.1; done
+			dd if=` + path + ` of=/dev/null iflag=direct count=1 2>/dev/null &
+			` + killCommand)
+		h.waitForSuccess(fmt.Sprintf("[ $(cat /sys/block/%s/size) = %d ]", filepath.Base(path), sizeMiB<<20/512))
+		h.RunScript(fmt.Sprintf("dd if=%s of=/dev/null iflag=direct bs=1M skip=%d; udevadm settle", path, sizeMiB-1))
+	}
 }
 
 // Without udev, the removal's open is the first one, and waits for the partition table.

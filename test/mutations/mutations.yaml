@@ -5091,8 +5091,32 @@
   test: TestChangeOfSizeWaitsOnlyForWithheldReply
   edits:
     - file: internal/attach/kernel_growth.go
-      old: "idleCount = -1"
-      new: "_ = idleCount"
+      old: "pendingCount > 1 || "
+      new: "pendingCount < 0 || "
+- name: server-writes-beside-taken-reply
+  rule: The server sends nothing until the child has sent the taken reply
+  package: ./internal/attach
+  test: TestServerSendsNothingBeforeTakenReply
+  edits:
+    - file: internal/attach/kernel_growth.go
+      old: "g.withholdsAll = true"
+      new: "g.withholdsAll = false"
+- name: reply-is-taken-beside-request
+  rule: A reply is taken only from a connection without another request
+  package: ./internal/attach
+  test: TestReplyIsNotTakenBesideAnotherRequest
+  edits:
+    - file: internal/nbd/server_taken_reply.go
+      old: "c.budget.countRequests() != 1"
+      new: "false"
+- name: taken-reply-is-repeated
+  rule: The server does not send a taken reply
+  package: ./internal/attach
+  test: TestChangeOfSizeWaitsOnlyForWithheldReply
+  edits:
+    - file: internal/nbd/server_taken_reply.go
+      old: "taken.replyPart = replyNone"
+      new: "_ = replyNone"
 - name: device-grows-without-connection
   rule: A kernel device grows only on an open connection
   package: ./internal/attach
