@@ -263,7 +263,7 @@ func TestKernelDeviceSurvivesKillWhileChangeOfSizeWaits(t *testing.T) {
 		h.RunScript(functions + `for name in read-device rewrite-attribute; do wait_for_child epochvol-$name; admit_child; done
 			wait_for_child epochvol-send-reply
 			kill -STOP $host; admit_child
-			until grep -qs unix_seqpacket_recvmsg /proc/$child/task/*/stack /dev/null && grep -q '^syscw: [2-9]' /proc/$child/io; do sleep 0.1; done
+			until grep -qs unix_dgram_recvmsg /proc/$child/task/*/stack; do sleep 0.1; done
 			kill -STOP $child; kill -CONT $host
 			until grep -qs nbd_genl_reconfigure /proc/$host/task/*/stack; do sleep 0.1; done
 			dd if=` + path + ` of=/dev/null iflag=direct count=1 2>/dev/null &

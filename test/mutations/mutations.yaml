@@ -5117,6 +5117,14 @@
     - file: internal/nbd/server_taken_reply.go
       old: "taken.replyPart = replyNone"
       new: "_ = replyNone"
+- name: only-the-host-ends-a-resize
+  rule: A child sends the reply for which the change of size of a killed host waits
+  package: ./test/e2e
+  test: TestKernelDeviceSurvivesKillWhileChangeOfSizeWaits
+  edits:
+    - file: internal/device/resize.go
+      old: "os.NewFile(4, \"socket\")"
+      new: "os.Stdin"
 - name: device-grows-without-connection
   rule: A kernel device grows only on an open connection
   package: ./internal/attach
