@@ -9,6 +9,8 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
 // A device is formatted only if each allocated block is zero, or was written by an interrupted format.
@@ -180,7 +182,17 @@ func createUnlinkedFile(sizeBytes int64) (*os.File, string, error) {
 	if err != nil {
 		return nil, "", err
 	}
-	if err := errors.Join(os.Remove(file.Name()), file.Truncate(sizeBytes)); err != nil {
+	err = errors.Join(os.Remove(file.Name()), file.Truncate(sizeBytes))
+	if errors.Is(err, unix.EFBIG) { // A file on ext4 ends before 16 TiB. One in memory takes up to 2 GiB for a format.
+		_ = file.Close() // It is empty.
+		descriptor, creationErr := unix.MemfdCreate("epochvol-format", unix.MFD_CLOEXEC)
+		if creationErr != nil {
+			return nil, "", errors.Join(err, creationErr)
+		}
+		file = os.NewFile(uintptr(descriptor), "memfd:epochvol-format")
+		err = file.Truncate(sizeBytes)
+	}
+	if err != nil {
 		return nil, "", errors.Join(err, file.Close())
 	}
 	return file, getDescriptorPath(file), nil

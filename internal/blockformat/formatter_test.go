@@ -42,3 +42,19 @@ func TestInterruptedFormatOfPlaintextIsRepeatedDespiteNoise(t *testing.T) {
 		t.Errorf("the attempt beside data returned %v, expected no format", err)
 	}
 }
+
+// The package's own directory is used too, because the temporary one may be in memory, which has no limit of 16 TiB.
+func TestSampleOfFormatHasSizeOfLargestVolume(t *testing.T) {
+	const sizeBytes = 64 << 40
+	for _, directory := range []string{t.TempDir(), "."} {
+		t.Setenv("TMPDIR", directory)
+		sample, path, err := createUnlinkedFile(sizeBytes)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actualBytes, err := ReadDeviceSize(path); actualBytes != sizeBytes {
+			t.Errorf("the sample in %s has %d bytes (error: %v), expected %d", directory, actualBytes, err, sizeBytes)
+		}
+		_ = sample.Close()
+	}
+}

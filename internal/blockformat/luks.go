@@ -8,11 +8,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"strings"
 )
 
 const (
-	// LUKSHeaderBytes precede the encrypted data.
+	// LUKSHeaderBytes precede the encrypted data of a volume that OpenLUKS has encrypted.
 	LUKSHeaderBytes = 16 << 20
 	// MinLUKSBytes is the size of the smallest volume that can be encrypted.
 	MinLUKSBytes = 2 * LUKSHeaderBytes
@@ -114,7 +116,6 @@ func (f Formatter) zeroEndsIfUnallocated() error {
 
 func (f Formatter) openMapping(key []byte, isReadOnly bool) (Formatter, error) {
 	plaintext := Formatter{DevicePath: GetMappingPath(f.DevicePath), VolumeID: f.VolumeID, isPlaintext: true}
-	plaintext.HasData = func(offset, length int64) (bool, error) { return f.HasData(LUKSHeaderBytes+offset, length) }
 	// Without the kernel's keyring, a resize needs no key.
 	command := []string{"cryptsetup", "open", "--key-file", "-", "--disable-keyring", "--allow-discards"}
 	if isReadOnly {
@@ -126,8 +127,29 @@ func (f Formatter) openMapping(key []byte, isReadOnly bool) (Formatter, error) {
 	} else if err != nil {
 		return Formatter{}, err
 	}
+	dataOffset, err := readDataOffset(plaintext.DevicePath)
+	if err != nil {
+		return Formatter{}, err
+	}
+	plaintext.HasData = func(offset, length int64) (bool, error) { return f.HasData(dataOffset+offset, length) }
 	plaintext.SizeBytes, err = ReadDeviceSize(plaintext.DevicePath)
 	return plaintext, err
+}
+
+var dataOffsetPattern = regexp.MustCompile(`(?m)^\s*offset:\s+(\d+) `)
+
+// readDataOffset returns the size of the header below a mapping, which another program may have written.
+func readDataOffset(mappingPath string) (int64, error) {
+	output, err := RunProgram("cryptsetup", "status", filepath.Base(mappingPath))
+	if err != nil {
+		return 0, err
+	}
+	match := dataOffsetPattern.FindStringSubmatch(output)
+	if match == nil {
+		return 0, fmt.Errorf("the status of %s has no offset: %s", mappingPath, output)
+	}
+	sectorCount, err := strconv.ParseInt(match[1], 10, 64)
+	return sectorCount * sectorBytes, err
 }
 
 // CheckKey returns ErrWrongKey unless key opens the LUKS header of devicePath.

@@ -80,6 +80,15 @@ func TestEncryptedDeviceStoresNoPlaintext(t *testing.T) {
 	h.addDevice("blank --key-file /run/key")
 	h.RunScript("epochvol attachment remove blank")
 
+	t.Log("The smaller header of another program opens, and data before the usual header's end stays.")
+	c.createVolume("imported", "32MiB", "east")
+	h.RunScript(`device=$(epochvol attachment add imported --device)
+		cryptsetup luksFormat --batch-mode --type luks1 --pbkdf-force-iterations 1000 --key-file /run/key $device
+		cryptsetup open --key-file /run/key $device imported; echo row | dd of=/dev/mapper/imported conv=fsync
+		udevadm settle; cryptsetup close imported; udevadm settle; epochvol attachment remove imported`)
+	h.expectOutput("head -c 3 "+h.addDevice("imported --key-file /run/key"), "row")
+	h.RunScript("udevadm settle; epochvol attachment remove imported")
+
 	t.Log("An interrupted format is repeated, and leaves a blank plaintext.")
 	// The marker has the checksums of the header's 520 blocks. The key slots start at 32 KiB, and half of them are written.
 	checksum := binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(bytes.Repeat([]byte("partial\n"), blockBytes/8)))

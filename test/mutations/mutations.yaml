@@ -5478,6 +5478,14 @@
     - file: internal/csi/restore.go
       old: "formatSnapshotHandle(source)); err != nil {"
       new: "formatSnapshotHandle(source)); false {"
+- name: luks-header-has-fixed-size
+  rule: The check for a blank plaintext uses the mapping's own offset
+  package: ./test/e2e
+  test: TestEncryptedDeviceStoresNoPlaintext
+  edits:
+    - file: internal/blockformat/luks.go
+      old: "f.HasData(dataOffset+offset, length)"
+      new: "f.HasData(max(dataOffset, LUKSHeaderBytes)+offset, length)"
 - name: csi-stores-plaintext-without-key
   rule: An encrypted volume is not mounted without its key
   package: ./internal/csi
