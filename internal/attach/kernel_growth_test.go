@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -93,7 +94,7 @@ func TestChangeOfSizeWaitsOnlyForWithheldReply(t *testing.T) {
 	if kernel.lockedCount != 1 || kernel.sizeBytes != 3<<30 {
 		t.Errorf("lockedCount=%d sizeBytes=%d, expected 1 and 3 GiB", kernel.lockedCount, kernel.sizeBytes)
 	}
-	kernel.expectTrimReply(0, 0) // The server has not repeated the reply.
+	kernel.expectTrimReply(3<<30, syscall.EINVAL) // The server has not repeated the reply.
 	var err error
 	if kernel.lockedCount > 0 {
 		err = fmt.Errorf("the driver holds its lock while it needs %d reply of a process", kernel.lockedCount)
