@@ -58,6 +58,8 @@ func startShutdownUnit(ctx context.Context) error {
 		"--description", "Unmount the devices of epochvol at a shutdown", "--service-type", "oneshot",
 		// A container without a scope, as with the cgroup driver cgroupfs, outlasts every unit.
 		"--property", "After=network-online.target network.target "+string(scopePattern.Find(controlGroup)),
+		// The commands end every device of the machine, so the package's service and its users stop first.
+		"--property", "Before=epochvol-attach.service",
 		"--property", "ExecStop=-"+nodeProgramPath+" attachment unmount-at-shutdown",
 		"--property", "ExecStopPost=-"+nodeProgramPath+" attachment disconnect-at-shutdown",
 		// A sync that waits for a silent device ends only with ExecStopPost, so systemd must not wait for it first.

@@ -43,6 +43,10 @@ const (
 	leaderLeaseDuration = 15 * time.Second
 	leaderRenewDeadline = 10 * time.Second
 	leaderRetryPeriod   = 2 * time.Second
+	// isolationTimeout exceeds an election of the epochvol controllers.
+	isolationTimeout = 2 * listingTimeout
+	// campaignDelay follows each term. It exceeds leaderRetryPeriod with its jitter, so that another replica wins.
+	campaignDelay = 3 * leaderRetryPeriod
 )
 
 // Cluster is the part of client.Client that the controller uses.
@@ -102,36 +106,50 @@ func RunController(ctx context.Context, options Options) error {
 	if c.informers, err = startInformers(ctx, api); err != nil {
 		return err
 	}
-	elector, err := leaderelection.NewLeaderElector(leaderelection.LeaderElectionConfig{
-		Lock: &resourcelock.LeaseLock{
-			LeaseMeta: metav1.ObjectMeta{Namespace: options.Namespace, Name: componentName},
-			Client:    leaseAPI.CoordinationV1(),
-			LockConfig: resourcelock.ResourceLockConfig{
-				Identity: fmt.Sprintf("%s-%x", options.WebhookAddress.Addr(), client.GenerateID()),
-			},
-		},
-		LeaseDuration: leaderLeaseDuration, RenewDeadline: leaderRenewDeadline, RetryPeriod: leaderRetryPeriod,
-		ReleaseOnCancel: true,
-		Callbacks: leaderelection.LeaderCallbacks{
-			OnStartedLeading: func(ctx context.Context) { c.runLeader(ctx, certificatePEM) }, OnStoppedLeading: func() {},
-		},
-	})
-	if err != nil {
-		return err
-	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.ListenAndServeTLS("", "") })
-	for ctx.Err() == nil {
-		elector.Run(ctx)
-	}
+	electionErr := c.runElections(ctx, certificatePEM)
 	_ = server.Close()
 	if err := group.Wait(); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve the webhook: %w", err)
+	}
+	return electionErr
+}
+
+// runElections returns nil once ctx ends.
+func (c *Controller) runElections(ctx context.Context, certificatePEM []byte) error {
+	identity := fmt.Sprintf("%s-%x", c.options.WebhookAddress.Addr(), client.GenerateID())
+	for ctx.Err() == nil {
+		termContext, resign := context.WithCancel(ctx)
+		elector, err := leaderelection.NewLeaderElector(leaderelection.LeaderElectionConfig{
+			Lock: &resourcelock.LeaseLock{
+				LeaseMeta:  metav1.ObjectMeta{Namespace: c.options.Namespace, Name: componentName},
+				Client:     c.leaseAPI.CoordinationV1(),
+				LockConfig: resourcelock.ResourceLockConfig{Identity: identity},
+			},
+			LeaseDuration: leaderLeaseDuration, RenewDeadline: leaderRenewDeadline, RetryPeriod: leaderRetryPeriod,
+			ReleaseOnCancel: true,
+			Callbacks: leaderelection.LeaderCallbacks{
+				OnStartedLeading: func(ctx context.Context) {
+					defer resign()
+					c.runLeader(ctx, certificatePEM)
+				},
+				OnStoppedLeading: func() {},
+			},
+		})
+		if err != nil {
+			resign()
+			return err
+		}
+		elector.Run(termContext)
+		resign()
+		clock.SleepFor(ctx, campaignDelay)
 	}
 	return nil
 }
 
 // runLeader registers the webhook before it deletes a pod. If that fails, pods are still replaced.
+// It returns once no epochvol controller has answered for isolationTimeout, since another replica may reach one.
 func (c *Controller) runLeader(ctx context.Context, certificatePEM []byte) {
 	c.latestState.Store(c.informers.readState())
 	registerWebhook := func(ctx context.Context) error { return c.registerWebhook(ctx, certificatePEM) }
@@ -142,11 +160,18 @@ func (c *Controller) runLeader(ctx context.Context, certificatePEM []byte) {
 		return c.reportFailovers(ctx, c.latestState.Load())
 	})
 	var actions schedule
+	lastListingTime := time.Now()
 	slots := semaphore.NewWeighted(maxActionCount)
 	for clock.SleepFor(ctx, passInterval) { // The first interval lets the API servers see the registration.
 		s := c.informers.readState()
 		s.webhookStartTime = webhookStartTime
 		s.volumes, s.unavailableNames = c.listVolumes(ctx, s)
+		if s.volumes != nil {
+			lastListingTime = time.Now()
+		} else if time.Since(lastListingTime) >= isolationTimeout {
+			c.options.Logger.Warn("resigning, because no epochvol controller answers this replica")
+			return
+		}
 		s.refusals = c.refusals.listRefusals(time.Now())
 		c.latestState.Store(s)
 		for _, next := range actions.startDueActions(c.planConfirmedActions(ctx, s), time.Now()) {

@@ -18,3 +18,10 @@ With `KillMode=process` as a drop-in, that reboot took 307 s. The unit now has i
 
 That test failed once in a full run. The unit disconnects the devices while the server still runs, and a server that notices this releases the volume and saves the attachment as `failed`.
 The test had mounted the device by its link, which presumed a resumed attachment. It now publishes the volume again, as a kubelet does, and reads the same file. It passed three runs, and two in which a delay forced the release.
+
+## The unit failed the devices of the package's service
+
+An independent test of the clients rebooted a node that also runs `epochvol-attach.service`, while a database on a `_netdev` mount needed 130 s to stop.
+After 100 s the driver's unit disconnected every device of the machine. The service saved its attachment as `failed`, and the next boot mounted nothing.
+
+The two units had no order. The driver's unit now stops after the service, so a node's shutdown can keep its container running that much longer. The test above checks the order.

@@ -48,6 +48,7 @@ func TestCSIGrowsBesideReaderAndUnmountsAtReboot(t *testing.T) {
 	h.RunScript("systemctl stop first.scope")
 	startContainer("second")
 	h.expectOutput("systemctl show -P KillMode epochvol-shutdown", "process")
+	h.RunScript("systemctl show -P After epochvol-attach | grep -w epochvol-shutdown.service")
 	h.RunScript("echo unsynced >/srv/writer/file")
 	h.RebootSystem()
 	startContainer("third")

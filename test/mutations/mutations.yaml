@@ -5366,6 +5366,14 @@
     - file: internal/csi/snapshots.go
       old: "VolumeId: volume.Id, Name"
       new: "Name"
+- name: isolated-recovery-leader-stays
+  rule: A leader that reaches no epochvol controller resigns
+  package: ./internal/podrecovery
+  test: TestLeaderThatCannotListVolumesResigns
+  edits:
+    - file: internal/podrecovery/controller.go
+      old: "time.Since(lastListingTime) >= isolationTimeout"
+      new: "time.Since(lastListingTime) < 0"
 - name: recovery-fences-foreign-host
   rule: The recovery controller fences no host outside its Kubernetes cluster
   package: ./internal/podrecovery
