@@ -248,8 +248,8 @@ func TestKernelDeviceSurvivesKillWhileChangeOfSizeWaits(t *testing.T) {
 	const functions = `host=$(systemctl show --value -p MainPID epochvol-attach)
 		admit_child() { cat /run/epochvol/cgroup.procs >/dev/null; }
 		wait_for_child() {
-			until child=$(grep -ls "^$1" $(sed 's|.*|/proc/&/cmdline|' /sys/fs/cgroup/system.slice/epochvol-attach.service/cgroup.procs) |
-				cut -d/ -f3) && [ -n "$child" ]; do sleep 0.1; done
+			until child=$(grep -ls ^epochvol- $(sed 's|.*|/proc/&/cmdline|' /sys/fs/cgroup/system.slice/epochvol-attach.service/cgroup.procs) |
+				cut -d/ -f3 | head -n 1) && [ -n "$child" ]; do sleep 0.1; done
 			echo $child >/sys/fs/cgroup/cgroup.procs
 		}
 		`
@@ -260,8 +260,7 @@ func TestKernelDeviceSurvivesKillWhileChangeOfSizeWaits(t *testing.T) {
 		sizeMiB := 640 + 128*index
 		t.Logf("The device grows to %d MiB, and then: %s", sizeMiB, killCommand)
 		c.runCommand("volume", "resize", "db", "--size", fmt.Sprint(sizeMiB, "MiB"))
-		h.RunScript(functions + `for name in read-device rewrite-attribute; do wait_for_child epochvol-$name; admit_child; done
-			wait_for_child epochvol-send-reply
+		h.RunScript(functions + `while wait_for_child && ! grep -q send-reply /proc/$child/cmdline; do admit_child; done
 			kill -STOP $host; admit_child
 			until grep -qs unix_dgram_recvmsg /proc/$child/task/*/stack; do sleep 0.1; done
 			kill -STOP $child; kill -CONT $host
