@@ -150,7 +150,11 @@ func (s *stream) takeStandbyChange() *bool {
 	if witness := s.owner.witness; s.isMirror() && witness.isFullWitness() && s.owner.appliedRecord.FindRemoteCopy() == witness.follower {
 		remote = witness
 	}
-	isComplete := s.isMirror() && remote.hasCopy() && remote.backfill.GetDamage() == nil
+	isComplete := remote.hasCopy() && remote.backfill.GetDamage() == nil
+	if !s.isMirror() { // A witness learns whether an eviction can free its copy.
+		mayHaveCopy := s.role == wire.Role_ROLE_WITNESS && s.owner.appliedRecord.NeedsWitnessCopy()
+		isComplete = isComplete && mayHaveCopy && !remote.hasRefusedRecord()
+	}
 	if isComplete == s.isStandbySentAsComplete {
 		return nil
 	}

@@ -68,12 +68,21 @@ type witnessEviction struct {
 	copies []*group
 	// deadline ends the wait for the controller to evict one of them.
 	deadline time.Duration
+	// replaceableTime is when the standby of one of them was last complete, without which the controller evicts none.
+	replaceableTime time.Duration
 	// freeingCount is the number of evicted copies whose space is not free yet.
 	freeingCount int
 }
 
 func (w *witnessEviction) isPending(now time.Duration) bool {
-	return w.freeingCount > 0 || len(w.copies) > 0 && now < w.deadline
+	// A standby is briefly incomplete, or unreported, after a restart or a handover.
+	return w.freeingCount > 0 || len(w.copies) > 0 && now < min(w.deadline, w.replaceableTime+reserveReleaseDelay)
+}
+
+// isWitnessCopyReplaceable reports whether the owner has a complete standby. An owner of 77829a80 does not tell.
+func (g *group) isWitnessCopyReplaceable() bool {
+	owner := g.engine.peers[g.metadata.Record.GetOwner().GetNode()]
+	return g.inbound.isStandbyComplete || owner != nil && owner.heartbeats.omitsRepairState
 }
 
 func (e *Engine) updateWitnessEviction() {
@@ -81,6 +90,9 @@ func (e *Engine) updateWitnessEviction() {
 	isWithinLimit := e.store.GetUsage().LiveBytes <= capacity.CopyLimit.GetBytes(e.store.GetUsableBytes())
 	if len(copies) < len(w.copies) || isWithinLimit {
 		w.deadline = e.getTime() + witnessEvictionTimeout
+	}
+	if slices.ContainsFunc(copies, (*group).isWitnessCopyReplaceable) {
+		w.replaceableTime = e.getTime()
 	}
 	if slices.Equal(copies, w.copies) {
 		return
@@ -94,11 +106,15 @@ func (e *Engine) updateWitnessEviction() {
 	w.copies = copies
 }
 
-// awaitWitnessRelease follows the eviction of the replica's copy, which the owner then releases.
+// awaitWitnessRelease follows the eviction of the replica's copy, which the owner releases if the standby is complete.
 func (g *group) awaitWitnessRelease(task *eventloop.Task) {
 	e := g.engine
 	hasData := func() bool { return e.groups[g.id] == g && g.end > 0 }
-	for deadline := e.getTime() + witnessEvictionTimeout; hasData() && e.getTime() < deadline; {
+	deadline, replaceableTime := e.getTime()+witnessEvictionTimeout, e.getTime()
+	for hasData() && e.getTime() < min(deadline, replaceableTime+reserveReleaseDelay) {
+		if g.isWitnessCopyReplaceable() {
+			replaceableTime = e.getTime()
+		}
 		task.SleepFor(tickInterval)
 	}
 	_ = e.checkStoreError(g.freeEvictedVersions(task)) // After an error, maintenance frees the rest.

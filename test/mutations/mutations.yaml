@@ -1326,8 +1326,15 @@
   test: TestOverwritesDoNotWaitWhileAllRegionsFill
   edits:
     - file: internal/replication/witness_eviction.go
-      old: "len(w.copies) > 0 && now < w.deadline"
+      old: "len(w.copies) > 0 && now < min(w.deadline, w.replaceableTime+reserveReleaseDelay)"
       new: "now < w.deadline"
+- name: growth-awaits-irreplaceable-copy
+  rule: New data does not wait for the eviction of a copy whose standby is incomplete
+  test: TestNewDataDoesNotAwaitTheEvictionOfAnIrreplaceableCopy
+  edits:
+    - file: internal/replication/witness_eviction.go
+      old: "return g.inbound.isStandbyComplete ||"
+      new: "return true ||"
 - name: run-beside-replaced-block-charged
   rule: A zeroing that replaces a block may add a run for the hole beside it
   test: TestZeroingOfASectorAndAHoleSucceedsWhenEveryNodeIsFull

@@ -82,3 +82,22 @@ func TestOverwritesDoNotWaitWhileAllRegionsFill(t *testing.T) {
 		})
 	}
 }
+
+// The standby has no room for the group, so the controller must keep the witness's copy.
+func TestNewDataDoesNotAwaitTheEvictionOfAnIrreplaceableCopy(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.callFaultPercent, c.faults.allowsFullDisk = 0, true
+		c.group = c.createGroup(&epochvolv1.CreateVolumesRequest{
+			Group: "large", Names: c.listVolumeNames("large", 60), RemoteCopies: 2,
+			Region: regionNames[east], StandbyRegion: regionNames[north],
+		})
+		c.waitUntilRepaired()
+		c.fillNodeUntil(c.standby, 80)
+		c.fillNodeUntil(c.witness, 50)
+		c.growUntilRefused(c.group)
+		if c.hasWholeLog(c.standby) || !c.hasWholeLog(c.witness) {
+			c.reportFailure("the standby has ranges=%v and the witness %v, expected the whole log only on the witness",
+				c.getRanges(c.standby), c.getRanges(c.witness))
+		}
+	})
+}
