@@ -242,3 +242,27 @@ func TestFailoverWaitsForTheWritesOfAStalledWitness(t *testing.T) {
 		}
 	})
 }
+
+// The former owner stays down, so the volume returns through the mirror's copy. The longer stall outlasts
+// node_timeout, so the region's third node has become an interim standby.
+func TestVolumeReturnsAfterTheStallOfItsMirror(t *testing.T) {
+	t.Parallel()
+	for _, stallTime := range []time.Duration{8 * time.Second, 80 * time.Second} {
+		t.Run(stallTime.String(), func(t *testing.T) {
+			runScenario(t, 3, defaultRegionTimeout, func(c *scenario) {
+				c.callFaultPercent = 0
+				mirror := c.waitUntilMirrorComplete()
+				c.incrementFor(&mirror.instance.diskStallCount, stallTime)
+				c.requireSuccess(c.checkOwnerCrash(promisedHungDiskTime))
+				c.connectToOwner()
+				for deadline := c.now + stallTime; c.now < deadline; c.task.SleepFor(time.Second) {
+					c.requireSuccess(c.awaitOperation(c.task, c.submitRequest(c.connection, nbd.Request{Command: nbd.CommandWrite, Length: 32 << 10})))
+				}
+				c.task.SleepFor(2 * c.timeouts.NodeTimeout)
+				if c.group.record.Owner.Region != regionNames[east] {
+					c.reportFailure("the volume has not returned: %s", describeRecord(c.group.record))
+				}
+			})
+		})
+	}
+}

@@ -93,6 +93,8 @@ func (p *planner) continueLearner(t remoteTarget) *replicaset.Assignment {
 		switch {
 		case hasOtherHolder, standby.IsCaughtUp() && awaited.isUp():
 			return nil
+		case p.IsServing && p.isAwaited(awaited) && p.findResumableCopy(learner.Region) != nil:
+			return nil // chooseSubstitute prefers that copy, whose node has returned after this learner's start.
 		case !awaited.IsLeaving && !p.needsRebuild(awaited):
 			return new(learner.Assignment)
 		case !node.isAvailable():
