@@ -56,7 +56,7 @@ type inboundStream struct {
 	// isFlowing is false after a probe, and after the follower has stopped the stream.
 	isFlowing, isStopped bool
 	isConfirmationDue    bool
-	// isStandbyComplete is what the owner has told a mirror.
+	// isStandbyComplete is what the owner has told a mirror or a witness.
 	isStandbyComplete bool
 	// A standby stores the records through requiredThrough beyond its limit.
 	requiredThrough store.Sequence

@@ -1613,7 +1613,8 @@ type StreamCommand struct {
 	WitnessBackfill *WitnessBackfill `protobuf:"bytes,270,opt,name=witness_backfill,json=witnessBackfill,proto3" json:"witness_backfill,omitempty"`
 	CompleteCopies  *CompleteCopies  `protobuf:"bytes,370,opt,name=complete_copies,json=completeCopies,proto3" json:"complete_copies,omitempty"`
 	// Tells a mirror whether the standby has confirmed one range and no corrupt block: with a start,
-	// and by itself after each change.
+	// and by itself after each change. The witness of a group with two remote copies learns the same,
+	// but false while the standby refuses the log.
 	IsStandbyComplete *bool `protobuf:"varint,470,opt,name=is_standby_complete,json=isStandbyComplete,proto3,oneof" json:"is_standby_complete,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
