@@ -105,6 +105,8 @@ type node struct {
 	nextWitnessEvictionTime time.Duration
 	// downIncidentID is the last incident in which this coordinator has seen the node down.
 	downIncidentID uint64
+	// Until regionIncidentEndTime, the node gets no incident of its own.
+	regionIncidentEndTime time.Duration
 	// roleCounts includes the followers that are being removed.
 	roleCounts [roleCount]int
 	promotions promotionLimiter

@@ -111,7 +111,10 @@ func (c *Coordinator) updateIncidents(now time.Duration) {
 		}
 	}
 	for _, n := range c.nodeList {
-		if n.record.StoreId != 0 && !n.record.IsStopping() && c.isTimedOut(n, now) && !n.isLostWithRegion(now) {
+		if n.isLostWithRegion(now) {
+			// Its downtime belongs to the region's incident, also while it starts.
+			n.regionIncidentEndTime = now + connectTimeout
+		} else if n.record.StoreId != 0 && !n.record.IsStopping() && c.isTimedOut(n, now) && now >= n.regionIncidentEndTime {
 			c.openIncident(causeNodeLoss, n.record.Region, n.record.Name)
 		}
 	}

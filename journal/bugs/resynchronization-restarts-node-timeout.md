@@ -8,6 +8,8 @@
 
 **Fix.** That change no longer resets the downtime. The script now measures 32 s.
 
+That made an existing test fail. A node that returned long after its region got a `node_loss` incident while it was starting, which the reset had hidden for 30 s. Its downtime now belongs to the region's incident until it has had time to connect.
+
 **Cost.** None.
 
-**Test.** `TestEndOfResynchronizationKeepsTheDowntimeOfANode`.
+**Tests.** `TestEndOfResynchronizationKeepsTheDowntimeOfANode` and `TestLateNodeBelongsToIncidentOfItsRegion`.
