@@ -101,3 +101,46 @@ Both designs were prototyped, without persistence, and discarded. Two nodes of 5
 | A reservation that only limits admission, and evicts once data arrives | 0.01 s, no eviction | Succeeds | `ENOSPC` at once, no eviction |
 
 Stored zeros and the first reservation fail the requirement that QEMU's zeroing evicts no copy. The last design meets it, and keeps FAST_ZERO true, so a fix is possible. Its prototype kept one counter in memory, and did not yet let a write use the reserved space. A real one needs every part of the table above, and therefore new formats of the store and of the messages, which 77829a80 could not read. It would also refuse the zeroing of a thin volume, which succeeds today. The bug stays open until the next change of those formats.
+
+### A full attempt
+
+The last design was then built in full, with store and cluster format 5. It passed its scenarios, random faults and a rolling upgrade from 77829a80. It is not part of the product, because of the cost and the cases below.
+
+| Part | Without it |
+|---|---|
+| A provisioned range is a zeroed run with a flag. Each summary counts the blocks whose newest version has it | Restarts, merges, snapshots and backfills would each need their own code |
+| Those blocks count toward each limit of growth, minus the copies that the node can evict. A write to them is an overwrite | Other data takes the space |
+| A run that has not reached a leaf counts as pending, so it delays a write and refuses none | Zeroing over data counts twice until its merge |
+| The owner looks the range up, and charges only holes and data that a snapshot holds | A repeated request fails on a full node |
+| Each full copy holds the added bytes before the record gets a sequence. A remote one is not asked within the node's share of its reserve | Two owners provision the same space of one standby |
+| Data and reservations of all copies stay below 96%. Beyond 97%, the node evicts a copy | See the first two wrong guesses |
+| A remote copy's catch-up counts a filled reservation as freed | A full standby never catches up on writes to its own reservation |
+| A node that only reservations fill may take over | A mirror's copies stop being evictable when their owner falls silent, which could make the node full just then |
+
+**Wrong guesses.**
+
+- The owner and the standby seemed to be enough, as in the prototype. Two volumes on two nodes of 218 MiB each provisioned 140 MiB. After a takeover, the volume that had not moved could write only 81 MiB of its range.
+- Holding the space on the mirror too seemed to repair that. But a reservation that counts on an evictable copy loses that space when the copy takes over. A zeroing can therefore have only two of three properties: it evicts nothing, it succeeds wherever a write would, and it survives a takeover. The attempt gave up the second.
+- A witness seemed to need no reservation. A synchronous volume's witness then refused writes to the range while the standby was down.
+- The group's size, which is measured once a second, seemed recent enough. A volume that filled its standby within that second left it for a witness without room for the reservation.
+- The prototype's table says that a thin volume gets `ENOSPC` at once. QEMU sends 32 MiB at a time, so the earlier requests succeed and keep their space.
+
+#### Cost
+
+Each figure is from real processes with round trips of 40 to 80 ms, on tmpfs and four cores of a machine with a load of about 60. Rows without a range are one run.
+
+| Case | Before | After |
+|---|---|---|
+| Random 4 KiB overwrites at depth 32, without reservations, three alternating runs of 6 s | 23,500 to 29,600 writes/s, 69 to 81 µs of CPU time | 25,800 to 27,700 writes/s, 73 to 75 µs |
+| Zeroings of 64 KiB with the flag, at depth 1 | 1,785 a second | 1,395 a second |
+| `qemu-io write -z` of 7 GiB on nodes of 16 GiB | 0.12 s | 8.5 s. Another volume's slowest write took 6 ms in both runs |
+| The prototypes' 160 MiB, with and without FAST_ZERO | 0.01 s | 0.65 s, no eviction |
+| `qemu-io write -z 0 1G` on an empty node of 218 MiB | Succeeds. Another volume then writes all of 150 MiB | `ENOSPC` after 192 MiB, which stay reserved. **Another volume then gets `ENOSPC` after 10 MiB**, and `status` names the cause |
+
+A leaf's reference in memory grows from 48 to 56 bytes. A zeroing can fail where a write would evict a copy and succeed.
+
+**What remained.**
+
+- A standby that was unreachable takes a reservation that it has no room for. To refuse it would leave the volume without a remote copy. Its node then refuses new data, and after a failover the range can get `ENOSPC` at 100%.
+- A trim of part of a block releases that whole block, as it does for a block of zeros.
+- The controller places a clone as if it inherited its source's reservations.
