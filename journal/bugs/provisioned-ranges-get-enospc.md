@@ -138,6 +138,7 @@ Each figure is from real processes with round trips of 40 to 80 ms, on tmpfs and
 | `qemu-io write -z 0 1G` on an empty node of 218 MiB | Succeeds. Another volume then writes all of 150 MiB | `ENOSPC` after 192 MiB, which stay reserved. **Another volume then gets `ENOSPC` after 10 MiB**, and `status` names the cause |
 
 A leaf's reference in memory grows from 48 to 56 bytes. A zeroing can fail where a write would evict a copy and succeed.
+Reservations can also stop new data after a takeover: with 70 MiB of data and 136 MiB reserved, a node of 218 MiB took every write to the range and none outside it.
 
 **What remained.**
 
