@@ -5,6 +5,7 @@
 2. When have half, 90% and the last of the volumes passed each step of a node's and a region's recovery in a burst, and why are the last ones last?
 3. How long do a second node's loss during the outage and the failback take under load?
 4. Added after the whole fleet's run: which step do the last volumes of a failback wait for? A quarter with a build that logs each step answers it.
+5. What does the release carry at full size, and how long do its recoveries and its failback take, after the later changes to takeovers, tails and next mirrors? Only the whole fleet gives the figures of docs/fleet.md.
 
 One machine cannot answer them. They need nodes whose own cores and disks are saturated while the controllers' and the clients' are not. A quarter of the fleet has the same load for each node, so it answers them first. The whole fleet then adds the controller's work for 1,333 volumes at once.
 
