@@ -75,10 +75,12 @@ func (p *peer) requiresListedGrantor(incarnation uint64) bool {
 	return p != nil && p.incarnation >= incarnation && p.heartbeats.requiresListedGrantor
 }
 
-// noteVolatileSeals reads the node's own record.
+// noteVolatileSeals reads the node's own record. A record that `node add` has created lacks the earlier seals, so every
+// incarnation below min_incarnation may have lost one. After a rebuild, lacksGrantQuorum has that function.
 func (e *Engine) noteVolatileSeals(own *wire.NodeRecord) {
+	e.minListedIncarnation = max(e.minListedIncarnation, min(own.MinIncarnation, e.identity.Incarnation))
 	if sealer := own.VolatileSealIncarnation; sealer != 0 && sealer < e.identity.Incarnation {
-		e.minListedIncarnation = sealer + 1
+		e.minListedIncarnation = max(e.minListedIncarnation, sealer+1)
 	}
 }
 

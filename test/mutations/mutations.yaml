@@ -5903,6 +5903,13 @@
     - file: internal/replication/volatile_seal.go
       old: "return !p.isRemote() || grant.MinListedIncarnation"
       new: "return true || grant.MinListedIncarnation"
+- name: added-node-forgets-volatile-seal
+  rule: A node that is added again counts as one that may have lost a seal
+  test: TestOldOwnerTakesNoLeaseFromAFollowerThatWasAddedAgain
+  edits:
+    - file: internal/replication/volatile_seal.go
+      old: "min(own.MinIncarnation, e.identity.Incarnation)"
+      new: "0"
 - name: commit-after-lost-volatile-seal
   rule: No epoch ends on the seal in the memory of a process that has been replaced
   test: TestTakeoverDoesNotCommitAfterAFollowerHasLostItsSeal
