@@ -50,13 +50,13 @@ func (c *Coordinator) canServeAtOnce(record *wire.GroupRecord, follower *wire.Fo
 // bypassStalledMirror gives the sealed r a remote candidate if its mirror has stalled, and reports whether it has.
 // That candidate lacks only the mirror's tail, since a longer fetch would keep a mirror that resumes from taking over.
 func (c *Coordinator) bypassStalledMirror(r *recovery) bool {
-	mirror, now := r.findMirror(), c.getTime()
-	if r.cause != causeSilentOwner || mirror == nil || !isStalledMirror(mirror.SealResult) || !c.mayBypassMirror(r.record, now) {
+	mirror := r.findMirror()
+	if r.cause != causeSilentOwner || mirror == nil || !isStalledMirror(mirror.SealResult) {
 		return false
 	}
-	remote := *r
+	remote, now := *r, c.getTime()
 	remote.cause = causeNodeLoss
-	if c.chooseCandidate(&remote) != nil {
+	if !c.mayBypassMirror(r.record, now) || c.chooseCandidate(&remote) != nil {
 		return false
 	}
 	candidate := remote.candidate
