@@ -38,6 +38,9 @@ The worst simulated lag after a kill, in seconds, with one seed. Both links carr
 
 The rates near the threshold are the hardest, since the verdict comes late there. With four seeds, 450 to 750 KB/s and a kill, a pause or a power loss, the worst lag was 4.75 s.
 
+Within the documented bounds, all but one of the sweep's cases hold with one seed. [That one](bugs/restart-of-both-nodes-during-bursts.md) has no duplicate.
+On real processes, the independent test's load lost nothing with only the home region, only the other two, or all but the witness's region upgraded from 77829a80.
+
 ## Not covered
 - If both followers are in one region, the second still waits while the first reports its fetch. A duplicate on their common link cannot help, but it could if only the first node's path were slow.
 - A follower of 77829a80 reports nothing, so the other region gets its tails after 0.3 s. It also gives a duplicate full priority, as it always did.
