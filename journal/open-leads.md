@@ -19,6 +19,8 @@ Independent tests of the fixes reported these. Each was seen once without a cont
 | Simulation | Seed 7000421 of that test once ended `degraded`, with a complete standby and every write confirmed. The standby waited for room to return to its chosen region, and the listing said so. The group had filled all three nodes. The seed passes now | The random workload can grow the group beyond 88% of a node, which `checkRepaired` does not allow for |
 | Clones | From the code only: the scrub repairs a version that only a base retains under the source's group. If the other nodes have finished their fills, a healthy source gets `corrupt_block_count` | The [scrub does not know bases](bugs/scrub-omits-detached-trees.md) |
 | Clones | From the code only: no node fills a clone with `--region` while its move there is blocked | `hasMoveInProgress` |
+| Clones | Once, the creation of a clone took about 20 s on overloaded cores | Unknown |
+| Failovers | Once, all surviving nodes restarted just before a dead region was marked `failed`. The failover waited at least 55 s, while `blocked_reason` advised `volume promote` | Possibly the [minute that a starting node gets](#tail-offers) |
 | Drills | Deleting the volume that a drill named ended the drill of its whole group | Unknown |
 | Kubernetes | After an outage of its API server, the recovery controller warned once that a node holds a volume without a pod, although that pod was running | `planRelease` reads the informer's pods |
 

@@ -104,7 +104,7 @@ func (e *Engine) runScrubStep(task *eventloop.Task) (interval, busyInterval time
 			continue
 		}
 		if g := e.groups[corruption.Group]; g != nil {
-			_ = g.transfer.RepairBlock(task, corruption) // It has logged the failure, and the next pass tries again.
+			g.transfer.RepairScrubbedBlock(task, corruption)
 		}
 	}
 	e.metrics.ScrubbedBytes += result.ReadBytes

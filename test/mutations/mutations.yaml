@@ -6067,3 +6067,17 @@
     - file: internal/replication/control.go
       old: "e.repeatDeferredStart(record)"
       new: ""
+- name: scrub-counts-discarded-version
+  rule: The scrub counts no version as unrepaired that the owner has discarded
+  test: TestScrubCountsOnlyVersionsThatTheOwnerRetains
+  edits:
+    - file: internal/replication/transfer/repair.go
+      old: "outcome.isDiscardedByOwner && !hasReader"
+      new: "false && !hasReader"
+- name: scrub-ignores-current-version
+  rule: The scrub counts a version as unrepaired if the owner's copy is corrupt too
+  test: TestScrubCountsOnlyVersionsThatTheOwnerRetains
+  edits:
+    - file: internal/replication/transfer/repair.go
+      old: "result.Horizon > 0"
+      new: "true"

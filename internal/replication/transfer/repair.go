@@ -77,16 +77,30 @@ func (w *repairWait) noteFailure(now time.Duration) (hasTimedOut bool) {
 // RepairBlock replaces one version of a block with the first good copy that another replica returns.
 // If none does, it lists the block as damaged, and returns the errors of the replicas that did not say whether they have one.
 func (g *Group) RepairBlock(task *eventloop.Task, corruption *store.CorruptionError) error {
+	return g.repairBlock(task, corruption, true)
+}
+
+// RepairScrubbedBlock is RepairBlock for a version that no read has requested. An outdated replica can hold one
+// that the owner has discarded. That one is listed as damaged too, but does not count as unrepaired.
+func (g *Group) RepairScrubbedBlock(task *eventloop.Task, corruption *store.CorruptionError) {
+	_ = g.repairBlock(task, corruption, false) // It has logged the failure, and the next pass tries again.
+}
+
+func (g *Group) repairBlock(task *eventloop.Task, corruption *store.CorruptionError, hasReader bool) error {
 	m, record := g.manager, g.getRecord()
 	if record == nil {
 		return ErrReplicaChanged
 	}
 	m.metrics.CorruptBlockCount++
-	isRepaired, answeredNodes, errs := g.fetchGoodCopy(task, corruption, g.listOtherNodes())
-	if isRepaired {
+	outcome, errs := g.fetchGoodCopy(task, corruption, g.listOtherNodes())
+	if outcome.isRepaired {
 		return nil
 	}
-	g.noteDamage([]*store.CorruptionError{corruption}, answeredNodes)
+	g.noteDamage([]*store.CorruptionError{corruption}, outcome.answeredNodes)
+	if outcome.isDiscardedByOwner && !hasReader {
+		m.options.Logger.Warn("an outdated version of a block is corrupt; the owner has overwritten it", "corruption", corruption)
+		return errs
+	}
 	m.metrics.UnrepairedBlockCount++
 	m.options.Logger.Error("no replica could repair a corrupt block; its reads fail until it is overwritten",
 		"volume", record.FindVolumeByID(uint32(corruption.Volume)).GetName(), "offset", corruption.Block*store.BlockSizeBytes,
@@ -94,11 +108,17 @@ func (g *Group) RepairBlock(task *eventloop.Task, corruption *store.CorruptionEr
 	return errs
 }
 
+// repairOutcome is the result of asking other replicas for one version of a block.
+type repairOutcome struct {
+	isRepaired bool
+	// isDiscardedByOwner means that neither the volume nor a snapshot has the version any longer.
+	isDiscardedByOwner bool
+	// answeredNodes have no good copy.
+	answeredNodes []string
+}
+
 // fetchGoodCopy stores the first good copy that one of nodes returns, or else the source of a pending clone.
-// answeredNodes have none.
-func (g *Group) fetchGoodCopy(
-	task *eventloop.Task, corruption *store.CorruptionError, nodes []string,
-) (isRepaired bool, answeredNodes []string, errs error) {
+func (g *Group) fetchGoodCopy(task *eventloop.Task, corruption *store.CorruptionError, nodes []string) (outcome repairOutcome, errs error) {
 	m := g.manager
 	for _, node := range nodes {
 		if m.node.GetSource(node).peer.IsUnreachable(m.getTime()) {
@@ -113,19 +133,20 @@ func (g *Group) fetchGoodCopy(
 		case err != nil:
 			errs = errors.Join(errs, err)
 		case g.storeGoodCopy(task, corruption, result.DecodedVersions, node):
-			return true, answeredNodes, nil
+			return repairOutcome{isRepaired: true}, nil
 		default:
-			answeredNodes = append(answeredNodes, node)
+			outcome.answeredNodes = append(outcome.answeredNodes, node)
+			outcome.isDiscardedByOwner = outcome.isDiscardedByOwner || result.Horizon > 0
 		}
 	}
 	if clone := g.getRecord().GetPendingClone(); clone.GetRepairNode() != "" {
 		versions, err := g.requestSourceBlock(task, clone, getAddress(corruption))
 		if err == nil && g.storeGoodCopy(task, corruption, versions, clone.RepairNode) {
-			return true, answeredNodes, nil
+			return repairOutcome{isRepaired: true}, nil
 		}
 		errs = errors.Join(errs, err)
 	}
-	return false, answeredNodes, errs
+	return outcome, errs
 }
 
 // storeGoodCopy reports whether versions, which node has returned, is the data of the corrupt block.

@@ -111,10 +111,10 @@ func (p *repairPass) repairBlocks(task *eventloop.Task, blocks []*store.Corrupti
 		block := blocks[index]
 		block.Group = g.id
 		if _, isAttempted := p.isRepaired[*block]; !isAttempted {
-			isRepaired, answeredNodes, _ := g.fetchGoodCopy(task, block, g.damage.passNodes)
-			if p.isRepaired[*block] = isRepaired; !isRepaired {
+			outcome, _ := g.fetchGoodCopy(task, block, g.damage.passNodes)
+			if p.isRepaired[*block] = outcome.isRepaired; !outcome.isRepaired {
 				p.corruptCount++
-				g.damage.passNodes = intersectNodes(g.damage.passNodes, answeredNodes)
+				g.damage.passNodes = intersectNodes(g.damage.passNodes, outcome.answeredNodes)
 			}
 		}
 		areAllRepaired = areAllRepaired && p.isRepaired[*block]

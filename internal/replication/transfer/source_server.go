@@ -80,6 +80,9 @@ func (m *Manager) readSource(task *eventloop.Task, reader *Source, request *wire
 		g.releaseDigestPin(task, span.End)
 	case wire.SourceOperation_SOURCE_OPERATION_BLOCK:
 		result.DecodedVersions, err = g.readVersion(task, cursor, span.End)
+		if errors.Is(err, store.ErrNotRetained) {
+			result.Horizon, err = uint64(g.getDiscardHorizon(span.End)), nil
+		}
 	case wire.SourceOperation_SOURCE_OPERATION_SNAPSHOT_BLOCK:
 		result.DecodedVersions, err = g.readSnapshotBlock(task, cursor, span.End)
 	default:
@@ -183,14 +186,27 @@ func (g *Group) readRecords(task *eventloop.Task, span store.Range, maxBytes int
 	return records, err
 }
 
-// readVersion returns no version and no error if the replica has no good copy.
+// getDiscardHorizon explains why the replica lacks a version at sequence. It returns the horizon if the replica is
+// the owner and has indexed sequence, so the version is overwritten and in no snapshot. Otherwise it returns 0.
+func (g *Group) getDiscardHorizon(sequence store.Sequence) store.Sequence {
+	state := g.replica.GetState()
+	if !state.IsOwner || g.getRecord().GetPendingClone() != nil || g.checkIndexed(store.Range{Start: sequence - 1, End: sequence}) != nil {
+		return 0
+	}
+	return state.Horizon
+}
+
+// readVersion returns store.ErrNotRetained if the store lacks the version, and no version and no error if its copy is corrupt.
 func (g *Group) readVersion(task *eventloop.Task, address store.Cursor, sequence store.Sequence) ([]store.Version, error) {
 	data, isInTail := g.replica.FindTailBlock(address, sequence)
 	if !isInTail {
 		var version store.Version
 		var err error
 		task.RunBlocking(func() { version, err = g.manager.store.ReadVersion(g.id, address.Volume, address.Block, sequence) })
-		if errors.Is(err, store.ErrNotRetained) || store.ListCorruptions(err) != nil {
+		if errors.Is(err, store.ErrNotRetained) {
+			return nil, err
+		}
+		if store.ListCorruptions(err) != nil {
 			return nil, nil
 		}
 		return []store.Version{version}, g.manager.node.CheckStoreError(err)
