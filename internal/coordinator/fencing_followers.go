@@ -96,11 +96,6 @@ func (c *Coordinator) recordVolatileSeals(task *eventloop.Task, recoveries []*re
 	}
 }
 
-// mayIgnoreVolatileSeal reports whether the starting process of n would grant leases despite a seal that its disk may lack.
-func (n *node) mayIgnoreVolatileSeal() bool {
-	return n.record.VolatileSealIncarnation != 0 && !n.status.ObservesVolatileSeals
-}
-
 // guardVolatileSeals returns the conditions that no node has been registered again since it answered from memory.
 func (c *Coordinator) guardVolatileSeals(r *recovery) (guard quorum.Transaction, err error) {
 	for _, replica := range r.listSealedReplicas() {

@@ -35,10 +35,8 @@ const (
 
 // pollState is the conversation with one node. Each call delivers the records that changed, and returns the node's status.
 type pollState struct {
-	// refusedProcessID is the last process whose refused registration was logged.
-	refusedProcessID uint64
-	isPolling        bool
-	firstAssignment  firstAssignment
+	isPolling       bool
+	firstAssignment firstAssignment
 	// wasPolled is true once the first call has been answered or has failed.
 	wasPolled bool
 	wakeup    eventloop.Signal

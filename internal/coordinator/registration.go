@@ -60,13 +60,6 @@ func (c *Coordinator) registerNode(task *eventloop.Task, n *node) {
 	if (!n.isStarting() || !n.isIdentityValid()) && !c.isUnlistedSurvivor(n) {
 		return
 	}
-	if n.mayIgnoreVolatileSeal() {
-		if n.refusedProcessID != n.status.ProcessId {
-			n.refusedProcessID = n.status.ProcessId
-			c.logger.Error("a node runs an earlier release than it has before, and is not registered: upgrade it again", "node", n.record.Name)
-		}
-		return
-	}
 	// The wait precedes the commit and not the registration, which may have come from another coordinator.
 	if n.isStarting() && n.status.StoreId == n.status.Found.GetStoreId() && c.isAwaitingPeers(n) {
 		return

@@ -18,6 +18,8 @@ type leaseState struct {
 	// The lease counts for the groups whose record names leaseStoreID.
 	leaseStoreID uint64
 	leaseExpiry  time.Duration
+	// grantorIncarnation is the highest that a grant has named. Only such a process answers this node's seals from memory.
+	grantorIncarnation uint64
 	// space is the peer's last report, from a grant or a confirmation.
 	space *wire.FollowerSpace
 	// lastReserveTime is when a report last replaced one that had free space or a reserve.
@@ -121,7 +123,7 @@ func (p *peer) requestLease(now time.Duration) {
 		SendNanoseconds: int64(now), AppliedSealNumber: p.appliedSealNumber,
 		ConfirmationBound: e.createConfirmationBound(p.receipt, now),
 		LacksLease:        now >= p.leaseExpiry, Padding: p.takePadding(now),
-		NeedsNoRepair: new(!e.transfers.AwaitsRepairFrom(p.name)), RequiresListedGrantor: true,
+		NeedsNoRepair: new(!e.transfers.AwaitsRepairFrom(p.name)), GrantorIncarnation: p.grantorIncarnation,
 		IsFetchingPrimaryTail: e.transfers.IsFetchingPrimaryTail(),
 	}}}, nil)
 }
@@ -136,7 +138,8 @@ func (p *peer) grantLease(l *link, request *wire.LeaseRequest) {
 	p.noteContact(now)
 	p.reportedContactTime = now
 	p.heartbeats.noteAttempt(!request.LacksLease, now)
-	p.heartbeats.needsNoRepair, p.heartbeats.requiresListedGrantor = request.GetNeedsNoRepair(), request.RequiresListedGrantor
+	p.heartbeats.needsNoRepair = request.GetNeedsNoRepair()
+	p.heartbeats.requiresListedGrantor = request.GrantorIncarnation == e.identity.Incarnation
 	p.heartbeats.omitsRepairState = request.NeedsNoRepair == nil
 	p.notePrimaryTailFetch(request.IsFetchingPrimaryTail, now)
 	p.keepConfirmationBound(l.incarnation, request.ConfirmationBound)
@@ -147,7 +150,7 @@ func (p *peer) grantLease(l *link, request *wire.LeaseRequest) {
 	grant := &wire.LeaseGrant{
 		SendNanoseconds: request.SendNanoseconds, StoreId: e.identity.StoreId, SealNumber: e.sealNumber,
 		Space: e.describeSpace(), GrantNanoseconds: int64(now), LacksLease: p.isLackingLease(now),
-		PauseNanoseconds: int64(e.pauseTime), MinListedIncarnation: e.minListedIncarnation,
+		PauseNanoseconds: int64(e.pauseTime), MinListedIncarnation: e.minListedIncarnation, Incarnation: e.identity.Incarnation,
 		IsFetchingPrimaryTail: e.transfers.IsFetchingPrimaryTail(),
 	}
 	p.setGrantQuorum(grant)
@@ -172,6 +175,7 @@ func (p *peer) applyGrant(grant *wire.LeaseGrant) {
 		e.applySeal(store.GroupID(seal.GroupId), store.Epoch(seal.Epoch))
 	}
 	hadLease := p.leaseExpiry > now && p.leaseStoreID == grant.StoreId
+	p.grantorIncarnation = max(p.grantorIncarnation, grant.Incarnation)
 	if p.isGrantorListed(grant) {
 		p.leaseExpiry = min(sendTime, now) + LeaseDuration
 	} else if !hadLease {

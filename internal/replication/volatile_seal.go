@@ -70,7 +70,7 @@ func (g *group) describeVolatileReplica(now time.Duration) *wire.SealResult {
 }
 
 // requiresListedGrantor reports whether the process of p with incarnation, or a later one, has promised
-// the third rule. An owner of 77829a80 has not. p may be nil.
+// the third rule for the successors of this process. An owner of 77829a80 has not. p may be nil.
 func (p *peer) requiresListedGrantor(incarnation uint64) bool {
 	return p != nil && p.incarnation >= incarnation && p.heartbeats.requiresListedGrantor
 }
@@ -86,5 +86,10 @@ func (e *Engine) noteVolatileSeals(own *wire.NodeRecord) {
 
 // isGrantorListed reports whether the directory and the records are recent enough for grant to be a lease.
 func (p *peer) isGrantorListed(grant *wire.LeaseGrant) bool {
-	return !p.isRemote() || grant.MinListedIncarnation <= p.record.GetIncarnation() && !p.engine.lacksGrantQuorum(grant)
+	minIncarnation := grant.MinListedIncarnation
+	if grant.Incarnation == 0 && p.grantorIncarnation != 0 {
+		// The peer was rolled back to 77829a80, which does not say whether it may have lost a seal.
+		minIncarnation = p.grantorIncarnation + 1
+	}
+	return !p.isRemote() || minIncarnation <= p.record.GetIncarnation() && !p.engine.lacksGrantQuorum(grant)
 }

@@ -788,8 +788,9 @@ type LeaseRequest struct {
 	// No replica of the sender awaits a block from the receiver. If it is false, the receiver evicts no
 	// copy of the sender's groups. Absent in an earlier release.
 	NeedsNoRepair *bool `protobuf:"varint,470,opt,name=needs_no_repair,json=needsNoRepair,proto3,oneof" json:"needs_no_repair,omitempty"`
-	// The sender observes LeaseGrant.min_listed_incarnation.
-	RequiresListedGrantor bool `protobuf:"varint,620,opt,name=requires_listed_grantor,json=requiresListedGrantor,proto3" json:"requires_listed_grantor,omitempty"`
+	// The highest LeaseGrant.incarnation that the sender has received, or 0. The sender observes min_listed_incarnation,
+	// and takes the next incarnation as that minimum for a grant of 77829a80.
+	GrantorIncarnation uint64 `protobuf:"varint,621,opt,name=grantor_incarnation,json=grantorIncarnation,proto3" json:"grantor_incarnation,omitempty"`
 	// The sender is fetching answered records of a tail that is no duplicate, so its region defers the duplicates.
 	IsFetchingPrimaryTail bool `protobuf:"varint,720,opt,name=is_fetching_primary_tail,json=isFetchingPrimaryTail,proto3" json:"is_fetching_primary_tail,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -868,11 +869,11 @@ func (x *LeaseRequest) GetNeedsNoRepair() bool {
 	return false
 }
 
-func (x *LeaseRequest) GetRequiresListedGrantor() bool {
+func (x *LeaseRequest) GetGrantorIncarnation() uint64 {
 	if x != nil {
-		return x.RequiresListedGrantor
+		return x.GrantorIncarnation
 	}
-	return false
+	return 0
 }
 
 func (x *LeaseRequest) GetIsFetchingPrimaryTail() bool {
@@ -1040,6 +1041,8 @@ type LeaseGrant struct {
 	PauseNanoseconds int64 `protobuf:"varint,480,opt,name=pause_nanoseconds,json=pauseNanoseconds,proto3" json:"pause_nanoseconds,omitempty"`
 	// The grant is no lease while the receiver's directory lists the grantor with a lower incarnation.
 	MinListedIncarnation uint64 `protobuf:"varint,620,opt,name=min_listed_incarnation,json=minListedIncarnation,proto3" json:"min_listed_incarnation,omitempty"`
+	// The grantor's. 77829a80 omits it, and min_listed_incarnation.
+	Incarnation uint64 `protobuf:"varint,621,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The grant is no lease until the receiver has the records of this rebuilt quorum, or of a later one. 0 before any rebuild.
 	QuorumId         uint64 `protobuf:"fixed64,700,opt,name=quorum_id,json=quorumId,proto3" json:"quorum_id,omitempty"`
 	QuorumGeneration uint64 `protobuf:"varint,701,opt,name=quorum_generation,json=quorumGeneration,proto3" json:"quorum_generation,omitempty"`
@@ -1138,6 +1141,13 @@ func (x *LeaseGrant) GetPauseNanoseconds() int64 {
 func (x *LeaseGrant) GetMinListedIncarnation() uint64 {
 	if x != nil {
 		return x.MinListedIncarnation
+	}
+	return 0
+}
+
+func (x *LeaseGrant) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
 	}
 	return 0
 }
@@ -3217,7 +3227,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10destination_node\x18\x05 \x01(\tR\x0fdestinationNode\x12\x12\n" +
-	"\x04lane\x18\x06 \x01(\rR\x04lane\"\xaa\x03\n" +
+	"\x04lane\x18\x06 \x01(\rR\x04lane\"\xa3\x03\n" +
 	"\fLeaseRequest\x12)\n" +
 	"\x10send_nanoseconds\x18\x01 \x01(\x03R\x0fsendNanoseconds\x12.\n" +
 	"\x13applied_seal_number\x18\x02 \x01(\x04R\x11appliedSealNumber\x12O\n" +
@@ -3225,8 +3235,8 @@ const file_peer_proto_rawDesc = "" +
 	"\vlacks_lease\x18\x0e \x01(\bR\n" +
 	"lacksLease\x12\x18\n" +
 	"\apadding\x18\x0f \x01(\fR\apadding\x12,\n" +
-	"\x0fneeds_no_repair\x18\xd6\x03 \x01(\bH\x00R\rneedsNoRepair\x88\x01\x01\x127\n" +
-	"\x17requires_listed_grantor\x18\xec\x04 \x01(\bR\x15requiresListedGrantor\x128\n" +
+	"\x0fneeds_no_repair\x18\xd6\x03 \x01(\bH\x00R\rneedsNoRepair\x88\x01\x01\x120\n" +
+	"\x13grantor_incarnation\x18\xed\x04 \x01(\x04R\x12grantorIncarnation\x128\n" +
 	"\x18is_fetching_primary_tail\x18\xd0\x05 \x01(\bR\x15isFetchingPrimaryTailB\x12\n" +
 	"\x10_needs_no_repair\"\xf8\x01\n" +
 	"\x11ConfirmationBound\x12+\n" +
@@ -3238,7 +3248,7 @@ const file_peer_proto_rawDesc = "" +
 	"\tGroupSeal\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x126\n" +
-	"\acatalog\x18\x03 \x01(\v2\x1c.epochvol.wire.ExportCatalogR\acatalog\"\x90\x04\n" +
+	"\acatalog\x18\x03 \x01(\v2\x1c.epochvol.wire.ExportCatalogR\acatalog\"\xb3\x04\n" +
 	"\n" +
 	"LeaseGrant\x12)\n" +
 	"\x10send_nanoseconds\x18\x01 \x01(\x03R\x0fsendNanoseconds\x12\x19\n" +
@@ -3251,7 +3261,8 @@ const file_peer_proto_rawDesc = "" +
 	"\vlacks_lease\x18\a \x01(\bR\n" +
 	"lacksLease\x12,\n" +
 	"\x11pause_nanoseconds\x18\xe0\x03 \x01(\x03R\x10pauseNanoseconds\x125\n" +
-	"\x16min_listed_incarnation\x18\xec\x04 \x01(\x04R\x14minListedIncarnation\x12\x1c\n" +
+	"\x16min_listed_incarnation\x18\xec\x04 \x01(\x04R\x14minListedIncarnation\x12!\n" +
+	"\vincarnation\x18\xed\x04 \x01(\x04R\vincarnation\x12\x1c\n" +
 	"\tquorum_id\x18\xbc\x05 \x01(\x06R\bquorumId\x12,\n" +
 	"\x11quorum_generation\x18\xbd\x05 \x01(\x04R\x10quorumGeneration\x128\n" +
 	"\x18is_fetching_primary_tail\x18\xd0\x05 \x01(\bR\x15isFetchingPrimaryTail\"e\n" +

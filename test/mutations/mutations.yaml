@@ -5901,8 +5901,8 @@
   test: TestOldOwnerTakesNoLeaseFromAFollowerThatLostItsSeal
   edits:
     - file: internal/replication/volatile_seal.go
-      old: "return !p.isRemote() || grant.MinListedIncarnation"
-      new: "return true || grant.MinListedIncarnation"
+      old: "return !p.isRemote() || minIncarnation"
+      new: "return true || minIncarnation"
 - name: added-node-forgets-volatile-seal
   rule: A node that is added again counts as one that may have lost a seal
   test: TestOldOwnerTakesNoLeaseFromAFollowerThatWasAddedAgain
@@ -5973,13 +5973,20 @@
     - file: internal/replication/lost_quorum.go
       old: " || fence.EndedQuorumId != e.identity.QuorumId"
       new: ""
-- name: earlier-release-after-volatile-seal
-  rule: A node that has answered a seal from memory is not registered as 77829a80
-  test: TestEarlierReleaseIsNotRegisteredAfterAVolatileSeal
+- name: lease-from-rolled-back-follower
+  rule: An owner takes no lease from a follower that was rolled back to 77829a80, until its directory lists a later process
+  test: TestOldOwnerTakesNoLeaseFromAFollowerThatWasRolledBack
   edits:
-    - file: internal/coordinator/registration.go
-      old: "if n.mayIgnoreVolatileSeal() {"
-      new: "if false {"
+    - file: internal/replication/volatile_seal.go
+      old: "minIncarnation = p.grantorIncarnation + 1"
+      new: "minIncarnation = p.grantorIncarnation"
+- name: volatile-seal-of-unknown-process
+  rule: A follower answers a seal from memory only if the owner knows the incarnation of its process
+  test: TestFollowerAnswersFromMemoryOnlyIfTheOwnerKnowsItsProcess
+  edits:
+    - file: internal/replication/lease.go
+      old: "request.GrantorIncarnation == e.identity.Incarnation"
+      new: "request.GrantorIncarnation != 0"
 - name: absent-standby-blocks-mirror
   rule: An absent standby is suspended while the mirror is complete
   test: TestProvenTakeoverIsTimely

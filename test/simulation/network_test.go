@@ -27,6 +27,8 @@ type networkState struct {
 	isSessionBlocked func(from *endpoint) bool
 	isCallLost       func(to *node, request *wire.NodeRequest) bool
 	editResponse     func(from *node, response *wire.NodeResponse)
+	// editGrant changes a lease grant before it is sent.
+	editGrant func(from *node, grant *wire.LeaseGrant)
 	// areTailOffersLost applies while isSessionBlocked is set.
 	areTailOffersLost bool
 	// assignmentTime is added to the transfer of each complete assignment, and to its call's timeout.
@@ -163,6 +165,9 @@ func (e *endpoint) SendMessage(vector *pool.Vector) {
 	}
 	data := slices.Concat(vector.Slices...)
 	e.instance.inspectMessage(e, data)
+	if e.lane == replication.LaneLease && e.node.simulation.network.editGrant != nil {
+		data = e.node.simulation.applyGrantEdit(e.node, data)
+	}
 	if !e.node.simulation.isLostTailOffer(data) {
 		e.sendPacket(data)
 	}

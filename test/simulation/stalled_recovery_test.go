@@ -56,24 +56,6 @@ func TestTakeoverDoesNotWaitForAStalledFollower(t *testing.T) {
 	}
 }
 
-// The restarted standby's status is that of 77829a80, which would grant the old owner a lease.
-func TestEarlierReleaseIsNotRegisteredAfterAVolatileSeal(t *testing.T) {
-	runScenario(t, 2, time.Minute, func(c *scenario) {
-		c.requireSuccess(c.checkTakeoverTime(wire.Role_ROLE_STANDBY, 15*time.Second))
-		c.network.editResponse = func(from *node, response *wire.NodeResponse) {
-			if from == c.standby && response.Status != nil {
-				response.Status.ObservesVolatileSeals = false
-			}
-		}
-		c.restartNode(c.standby)
-		c.task.SleepFor(15 * time.Second)
-		if c.standby.instance.engine.IsReady() {
-			c.reportFailure("node %s serves, expected that it is not registered", c.standby.name)
-		}
-		c.network.editResponse = nil
-	})
-}
-
 func TestTakeoverDoesNotWaitForAStalledMirror(t *testing.T) {
 	runScenario(t, 2, time.Minute, func(c *scenario) {
 		c.requireSuccess(c.checkTakeoverTime(wire.Role_ROLE_MIRROR, 15*time.Second))
