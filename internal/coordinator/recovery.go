@@ -63,6 +63,9 @@ type recovery struct {
 	report    *wire.FailoverReport
 	// isAlternative means that preferAlternativeCandidate has chosen the candidate.
 	isAlternative bool
+	// bypassedMirror is nil, or the node of the stalled mirror instead of which the candidate takes over.
+	bypassedMirror *node
+	bypassTime     time.Duration
 	// neededUnreadableNodes are the sources that the fork includes although the candidate has failed to read them.
 	neededUnreadableNodes map[string]bool
 	// err ends the attempt.

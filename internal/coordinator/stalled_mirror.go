@@ -65,5 +65,14 @@ func (c *Coordinator) bypassStalledMirror(r *recovery) bool {
 		return false
 	}
 	*r = remote
+	r.bypassedMirror, r.bypassTime = c.findStore(mirror.member), c.getTime()
 	return true
+}
+
+// hasMirrorResumed reports whether the bypassed mirror may take over again. Its tail can take long on a slow link.
+func (r *recovery) hasMirrorResumed(now time.Duration) bool {
+	// The status reports a stall about 1 s later than the seal.
+	const stallReportDelay = 2 * time.Second
+	n := r.bypassedMirror
+	return n.isUp(now) && !n.status.IsDiskStalled && n.replyTime >= r.bypassTime+stallReportDelay
 }

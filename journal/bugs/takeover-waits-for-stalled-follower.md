@@ -33,6 +33,8 @@ The epoch commits only while the node's record still has the incarnation that an
 | The candidate lacks only the mirror's tail, is compared, and has room | A long fetch would hold the group after the mirror had resumed |
 | The mirror has a copy | A stall would shorten the wait that `--local-copies 1` has chosen |
 
+An independent test of this fix showed that the third condition bounds the fetch only by sequence. On a link of 50 KB/s the tail held the group for up to 35 s, although the mirror had resumed after 6 s. A pending fetch therefore ends once the mirror's node works again (`TestResumedMirrorEndsASlowBypass`).
+
 Waiting until the node reports `disk_hung` was rejected on paper: a stall that begins with the seal would then take over 6 s.
 
 | Real processes, one writer, one run each | Writable after the owner's kill |
