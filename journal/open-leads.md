@@ -37,3 +37,7 @@ Reviews found these tests less strict than they once were:
 ## Late commits and the discard check
 
 Seed 1848 of `TestRandomFaultsWithStatusChecks` failed the discard check at 0dbcd266. A controller released a retired mirror on a valid proof, and every machine then lost power. The transaction committed 5.07 s later, past the check's 5 s. The owner, the standby and the witness still had the data on their disks, so nothing was changed.
+
+## A report without an upper bound
+
+Seeds 9512020 and 9519061 failed at c1ab2b4f, since a report had no `acknowledged_until_time`. The owner's disk was lost, and an operator's promotion of an uncompared standby preceded the automatic recovery. The fork was lossless, so the complete report has no lost write to bound, and only the content may have changed. The check already allowed that for the reason `disk_loss`. It now also does for a promotion after the owner's store was lost.

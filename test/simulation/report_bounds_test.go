@@ -90,7 +90,9 @@ func (e *epochModel) hasOnlyContentChanged(lastRecord *wire.GroupRecord) bool {
 		last := lastRecord.Reports[count-1]
 		isUnproven = last.CopyComparison == wire.CopyComparison_COPY_COMPARISON_IMPOSSIBLE && !last.IsLossPossible
 	}
-	replacesLostDisk := e.report.GetReason() == "disk_loss" &&
+	// An operator's promotion can precede the recovery of a lost disk.
+	isPromotedAfterLoss := e.report.GetReason() == "promote" && e.group.lostStoreIDs[lastRecord.Owner.StoreId]
+	replacesLostDisk := (e.report.GetReason() == "disk_loss" || isPromotedAfterLoss) &&
 		e.report.CopyComparison == wire.CopyComparison_COPY_COMPARISON_PENDING
 	return (isUnproven || replacesLostDisk) && e.report.GetIsLossPossible() && e.report.IsComplete
 }
