@@ -13,6 +13,7 @@ import (
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/wire"
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // In these scenarios a rebuild misses a change that only the absent region stores.
@@ -109,44 +110,59 @@ func (c *scenario) requireNoReadReply() {
 	}
 }
 
-// Only the owner knows its new witness, so the failover after the rebuild does not seal that node.
+// failOverBesideForgottenWitness gives the owner a new witness that only it knows, so the failover after the rebuild does not seal that node.
+func (c *scenario) failOverBesideForgottenWitness(isAssigned bool) {
+	c.callFaultPercent = 0
+	c.waitUntilMirrorComplete()
+	previous := c.group.record
+	c.network.isCallLost = func(to *node, request *wire.NodeRequest) bool {
+		return to.region != east && len(request.GetSynchronize().GetAssignment().GetGroups()) > 0
+	}
+	c.blockSessions(func(from *endpoint) bool { return from.lane == replication.LaneLog })
+	c.stopNode(c.witness)
+	var forgotten *node
+	c.waitUntilTrue("the owner has another witness", func() bool {
+		forgotten = c.findNode(c.owner.instance.getReplica(c.group).Record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember().GetNode())
+		return forgotten != nil && forgotten != c.witness
+	})
+	c.loseQuorum()
+	c.group.record = previous
+	c.endAllFaults()
+	c.network.isCallLost = func(to *node, request *wire.NodeRequest) bool {
+		return to.region == east || to == forgotten && !isAssigned && request.GetDump() == nil
+	}
+	c.blockSessions(func(from *endpoint) bool {
+		return isInRegion(from, east) && (from.lane != replication.LaneLease || from.node != forgotten && from.remote.node != forgotten)
+	})
+	c.rebuildQuorum(c.task)
+	if isAssigned {
+		c.restartNode(forgotten)
+	}
+	c.waitUntil(c.task, recoveryTimeout, func() error { return c.promoteGroup(c.task, c.group, false) })
+	c.waitUntilEpoch(previous.Epoch + 1)
+}
+
 func TestAbsentOwnerTakesNoLeaseFromForgottenFollower(t *testing.T) {
 	t.Parallel()
 	for name, isAssigned := range map[string]bool{"assigned": true, "only read": false} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, 2, 5*time.Second, func(c *scenario) {
-				c.callFaultPercent = 0
-				c.waitUntilMirrorComplete()
-				previous := c.group.record
-				c.network.isCallLost = func(to *node, request *wire.NodeRequest) bool {
-					return to.region != east && len(request.GetSynchronize().GetAssignment().GetGroups()) > 0
-				}
-				c.blockSessions(func(from *endpoint) bool { return from.lane == replication.LaneLog })
-				c.stopNode(c.witness)
-				var forgotten *node
-				c.waitUntilTrue("the owner has another witness", func() bool {
-					forgotten = c.findNode(c.owner.instance.getReplica(c.group).Record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember().GetNode())
-					return forgotten != nil && forgotten != c.witness
-				})
-				c.loseQuorum()
-				c.group.record = previous
-				c.endAllFaults()
-				c.network.isCallLost = func(to *node, request *wire.NodeRequest) bool {
-					return to.region == east || to == forgotten && !isAssigned && request.GetDump() == nil
-				}
-				c.blockSessions(func(from *endpoint) bool {
-					return isInRegion(from, east) && (from.lane != replication.LaneLease || from.node != forgotten && from.remote.node != forgotten)
-				})
-				c.rebuildQuorum(c.task)
-				if isAssigned {
-					c.restartNode(forgotten)
-				}
-				c.waitUntil(c.task, recoveryTimeout, func() error { return c.promoteGroup(c.task, c.group, false) })
-				c.waitUntilEpoch(previous.Epoch + 1)
+				c.failOverBesideForgottenWitness(isAssigned)
 				c.requireNoReadReply()
 			})
 		})
 	}
+}
+
+// The owner gets each grant without the fields of the rebuilt quorum, which 77829a80 ignores.
+func TestAbsentOwnerOfEarlierReleaseTakesNoLeaseFromForgottenFollower(t *testing.T) {
+	t.Parallel()
+	err := runScenarioSeed(0, "async", 2, 5*time.Second, func(c *scenario) {
+		c.network.editGrant = func(_ *node, grant *wire.LeaseGrant) { grant.QuorumId, grant.QuorumGeneration = 0, 0 }
+		c.failOverBesideForgottenWitness(true)
+		c.requireNoReadReply()
+	})
+	knownissue.ExpectFailure(t, "A rebuild does not fence the nodes of 77829a80", err, `answered read .* was fenced`)
 }
 
 // No running node remembers that the standby has answered a seal from memory.

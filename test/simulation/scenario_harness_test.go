@@ -47,26 +47,31 @@ func runScenario(t *testing.T, nodesPerRegion int, regionTimeout time.Duration, 
 func runScenarioInMode(t *testing.T, mode string, nodesPerRegion int, regionTimeout time.Duration, script func(*scenario)) {
 	t.Parallel()
 	for seed := range getScenarioSeedCount() {
-		s := newSimulation(seed, getTraceWriter())
-		s.nodesPerRegion, s.hasMirror, s.maxDiskLatency = nodesPerRegion, true, 10*time.Millisecond
-		s.timeouts.RegionTimeout, s.timeouts.NodeTimeout, s.timeouts.RebuildDelay = regionTimeout, time.Minute, untilEnd
-		if err := s.runScript(func(task *eventloop.Task) {
-			c := &scenario{simulation: s, task: task, mode: mode}
-			c.waitUntil(task, recoveryTimeout, func() error { return c.createVolume("first") })
-			c.group = s.groups[0]
-			c.waitUntilRepaired()
-			c.owner, c.standby, c.witness = s.findNode(c.group.record.Owner.Node), c.findFollower(wire.Role_ROLE_STANDBY), c.findFollower(wire.Role_ROLE_WITNESS)
-			c.connectToOwner()
-			c.writeBlocks(0, 1)
-			s.tasks.SpawnTask(s.runReplicaChecks)
-			task.SleepFor(2 * time.Second)
-			script(c)
-			s.endAllFaults()
-			s.checkLiveness(task)
-		}); err != nil {
+		if err := runScenarioSeed(seed, mode, nodesPerRegion, regionTimeout, script); err != nil {
 			t.Fatalf("seed %d failed %v", seed, err)
 		}
 	}
+}
+
+// runScenarioSeed returns the first failure of script or of the simulation's checks.
+func runScenarioSeed(seed uint64, mode string, nodesPerRegion int, regionTimeout time.Duration, script func(*scenario)) error {
+	s := newSimulation(seed, getTraceWriter())
+	s.nodesPerRegion, s.hasMirror, s.maxDiskLatency = nodesPerRegion, true, 10*time.Millisecond
+	s.timeouts.RegionTimeout, s.timeouts.NodeTimeout, s.timeouts.RebuildDelay = regionTimeout, time.Minute, untilEnd
+	return s.runScript(func(task *eventloop.Task) {
+		c := &scenario{simulation: s, task: task, mode: mode}
+		c.waitUntil(task, recoveryTimeout, func() error { return c.createVolume("first") })
+		c.group = s.groups[0]
+		c.waitUntilRepaired()
+		c.owner, c.standby, c.witness = s.findNode(c.group.record.Owner.Node), c.findFollower(wire.Role_ROLE_STANDBY), c.findFollower(wire.Role_ROLE_WITNESS)
+		c.connectToOwner()
+		c.writeBlocks(0, 1)
+		s.tasks.SpawnTask(s.runReplicaChecks)
+		task.SleepFor(2 * time.Second)
+		script(c)
+		s.endAllFaults()
+		s.checkLiveness(task)
+	})
 }
 
 func (c *scenario) requireSuccess(err error) {
