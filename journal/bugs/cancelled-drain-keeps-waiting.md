@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestWaitForADrainEndsWithItsCancellation`.
+**Tests.** `TestWaitForADrainEndsWithItsCancellation`, and the expected failure `TestStateOfADownNodeShowsTheCancellationOfItsDrain`.

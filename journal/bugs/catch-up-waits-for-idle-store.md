@@ -1,6 +1,6 @@
 # A catch-up in place waits for an idle store
 
-**Found by** an independent test of the [fix that splits a large write](catch-up-exceeds-its-limit.md). The bug is older, and that fix made it worse. It is partly fixed.
+**Found by** an independent test of the [fix that splits a large write](catch-up-exceeds-its-limit.md). The bug is older, and that fix made it worse. It was fixed in two steps.
 
 **Symptom.** A standby of 128 MiB that held 99 MiB missed three overwrites of 16 MiB. Its catch-up paused for 25 s after about 2 MiB, while the volume was `degraded`.
 
@@ -18,12 +18,12 @@ It then waited for the store to become idle.
 
 **Fix.** A transfer whose insertions reach the limit calls `FreeOverwrittenBlocks` in `reclaimSpace`. The [relay's bug](relay-repeats-partly-inserted-write.md) gives the cost.
 
-**Open.** A catch-up can still wait for an idle store in three cases.
+**After the first step,** a catch-up could still wait for an idle store in three cases.
 
 - In two slow runs with tracing, the standby refused to unpin its ranges with `errResultTooLarge`, although its own count was exact. The likely cause is that the owner's `StoredBytes` includes the owner's overwritten blocks. A further `reclaimSpace` after the unpinning did not help, and was removed.
 - `FreeOverwrittenBlocks` leaves up to 1/256 of the usable bytes, so a standby with less free space gains nothing.
 - By the code, a catch-up that other writes pause between two replies does not call `reclaimSpace`. No run has shown this.
 
-**Tests.** `TestCatchUpInPlaceFreesOverwrittenBlocks`. `TestCatchUpInPlaceWithinTheErrorOfTheLiveBytes` shows the second open case, and is expected to fail.
+**Tests.** `TestCatchUpInPlaceFreesOverwrittenBlocks`. `TestCatchUpInPlaceWithinTheErrorOfTheLiveBytes` showed the second case, as an expected failure.
 
 **Later.** [An admitted catch-up](full-standby-never-catches-up.md) no longer depends on the live bytes, which ended the remaining case and its expected failure. `TestCatchUpAtItsLimitNeedsNoIdleStore` shows that at 94% and 97%, and fails on the earlier code. A trace of its four seeds found no idle store during a catch-up, and each took within 0.4 s of the time on a node at 10%.

@@ -32,6 +32,8 @@ Two more cases of this kind showed in the simulation. In both, a cut-off owner a
 
 A node that goes back to 77829a80 after the rebuild drops these rules. No document offers that.
 
+**Still open.** The rows on an answering node and an absent owner of 77829a80 permit two owners or stale reads, so they are a known issue. `TestAbsentOwnerOfEarlierReleaseTakesNoLeaseFromForgottenFollower` shows the stale read in the simulation, and is expected to fail. A fenced node could refuse every lease to such an owner, and the rebuild could refuse such an answer. Neither was tried.
+
 **Options.**
 
 | Option | Result |

@@ -27,7 +27,9 @@ One fault would thus slow every commit of the region until its repair, to shorte
 
 The constants are a judgment. At two writes a second and 70 ms each, a writer waits for 14% of the time.
 
-**What remains is inherent.** Take a write whose reply waited for neither the slow mirror nor another region. A crash just after that reply leaves it on the owner's disk alone, so no takeover is lossless. The other replicas cannot tell that history from one without the write. A volume therefore has either the usual latency or the takeover, and a busy one keeps the latency.
+**Still open for a busy volume.** Take a write whose reply waited for neither the slow mirror nor another region. A crash just after that reply leaves it on the owner's disk alone, so no takeover is lossless. The other replicas cannot tell that history from one without the write. A volume therefore has either the usual latency or the takeover, and a busy one keeps the latency.
+
+That was first listed as an inherent limit. A review moved it back to the bugs: the argument shows only that a fix has a cost, and the fix that was undone ends the block for 50 to 70 ms in each commit.
 
 **Cost.** The slow node keeps receiving the writes of its mirrors' copies. With a slow network or CPU, each write of a light group takes up to a round trip between regions, as do the first 20 or so of a burst.
 

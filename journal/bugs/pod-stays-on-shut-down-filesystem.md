@@ -25,6 +25,6 @@ A false result would discard a working filesystem's cache, so each probe is a pr
 | Attaching again at once for the new pod | An old pod that no rollout deletes would stay |
 
 **Cost.** The old pod's reads fail too, about 10 s before its deletion. A pod without a workload controller blocks new pods of its node until it is deleted. An ext4 that continues after an error gets one small transaction every 5 s.
-If the plugin restarts within those seconds and a new pod mounts first, the old pod is not deleted.
+If the plugin restarts within those seconds and a new pod mounts first, the old pod is not deleted. `TestRestartedCSINodeRefusesNewPodBesideShutDownFilesystem` is the expected failure for that.
 
 **Tests.** `TestCSIGivesReplacementPodWorkingFilesystem` and its variant for Linux 6.12, which was the expected failure. They also keep a read-only remount and an error without an abort. `TestPlanActions` covers the deletion. The two were not run together under a kubelet.

@@ -8,4 +8,4 @@
 
 **Failed attempt.** With that wait for an unregistered mirror, the seed measured 5.09 s. It was not kept, since it fixes only a part and had too few tests.
 
-**Test.** An expected failure would depend on one seed's delays, which any new message changes. `go test ./test/simulation -short -all-interruptions -run 'MirrorsReport/bursts_beside.*both_nodes'` showed it at 2a51c270.
+**Test.** `TestLossWindowHoldsThroughARestartOfBothNodesDuringBursts` is an expected failure. Any new message changes which seeds fail, so it tries up to 200. At ec00842a, 5 of the first 72 failed, with 5.04 to 6.04 s.

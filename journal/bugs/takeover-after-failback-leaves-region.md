@@ -23,6 +23,6 @@ A move is not delayed if the group must leave its owner, or no node is available
 
 That model then moved 17 groups off a "hot" node that the failback was about to relieve. The search for hot nodes now omits the work of an owner whose group is leaving the region.
 
-**Not covered.** A switchover away from home still builds its mirror after the move. An evacuation uses that path, and should not wait.
+**Still open.** A switchover away from home builds its mirror after the move. An evacuation uses that path, and should not wait. `TestMirrorTakesOverJustAfterSwitchover` is an expected failure: the volume returns to its former region after `node_timeout`.
 
 **Tests.** `TestMirrorTakesOverJustAfterFailback`, `TestSlowNextMirrorsDoNotDelayThoseOnOtherNodes` and `TestFailbackRepairsADivergentMirrorBeforeTheMove`.

@@ -14,6 +14,6 @@
 
 **Cost.** One more lookup for a write that waits during an eviction. New data gets `ENOSPC` on a node above 90% if such a standby needs more than a few seconds to catch up, where it could have waited.
 
-**What remains.** The controller evicts one second remote copy of a node every 3 s. While no controller is active, or it keeps a copy until a comparison has ended, new data still waits up to 15 s.
+**What remains.** The controller evicts one second remote copy of a node every 3 s. While no controller is active, or it keeps a copy until a comparison has ended, new data still waits up to 15 s. `TestNewDataDoesNotAwaitAnEvictionWithoutAController` is an expected failure.
 
 **Test.** `TestOverwritesDoNotWaitWhileAllRegionsFill` fails without either of the first two parts, and `TestNewDataDoesNotAwaitTheEvictionOfAnIrreplaceableCopy` without the third. It was not repeated on real processes.

@@ -83,7 +83,7 @@ func TestNewDataDoesNotAwaitAnEvictionWithoutAController(t *testing.T) {
 
 // A waiting `node drain` detects its cancellation by the node's state.
 func TestStateOfADownNodeShowsTheCancellationOfItsDrain(t *testing.T) {
-	runScenario(t, 1, time.Minute, func(c *scenario) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
 		c.callFaultPercent = 0
 		c.stopNode(c.witness)
 		c.task.SleepFor(10 * time.Second)
