@@ -205,6 +205,9 @@ func (i *instance) injectDiskFault(operation vfs.Operation) error {
 	}
 	if operation.Kind == vfs.OperationWrite {
 		n.diskWrites = append(n.diskWrites, diskWrite{operation, i.observedPosition})
+		if i.diskBytesPerSecond > 0 {
+			i.workDelay += time.Duration(operation.Length) * time.Second / time.Duration(i.diskBytesPerSecond)
+		}
 	}
 	if i.crashCountdown--; i.crashCountdown == 0 {
 		i.crashedDisk = n.cloneCrashedDisk()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/test/knownissue"
 )
@@ -33,6 +34,32 @@ func TestOverloadedMirrorTakesOverInTime(t *testing.T) {
 		c.requireSuccess(c.checkOwnerCrash(10 * time.Second))
 		knownissue.ExpectFailure(t, "A takeover is slow on an overloaded mirror",
 			checkDuration("takeover", c.now-startTime, promisedTakeoverTime), "the takeover took")
+	})
+}
+
+// The mirror's disk takes 1 s for a full commit. Over 40 MiB are only in its tail when the owner crashes.
+func TestMirrorWithABacklogTakesOverInTime(t *testing.T) {
+	const diskBytesPerSecond, writtenBytes = 4 << 20, 128 << 20
+	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
+		c.callFaultPercent, c.scrubRate, c.preemptionPercent, c.maxRetainedBytes = 0, 0, 0, replication.DefaultMaxRetainedBytes
+		c.prepareLinks(fastBytesPerSecond)
+		c.restartNode(c.waitUntilMirrorComplete()) // It gets the new settings too.
+		c.waitUntilRepaired()
+		c.connectToOwner()
+		c.writeBlocks(0)
+		mirror, epoch := c.waitUntilMirrorComplete(), c.group.record.Epoch
+		c.markRegionImpaired(east, time.Minute)
+		mirror.instance.diskBytesPerSecond = diskBytesPerSecond
+		for range writtenBytes / maxVolumeBytes {
+			c.requireSuccess(c.awaitOperation(c.task, c.submitRequest(c.connection, nbd.Request{Command: nbd.CommandWrite, Length: maxVolumeBytes})))
+		}
+		startTime := c.now
+		c.requireSuccess(c.checkOwnerCrash(time.Minute))
+		takeoverTime := c.now - startTime
+		c.requireLostWriteCount(epoch, 0)
+		mirror.instance.diskBytesPerSecond = 0
+		knownissue.ExpectFailure(t, "A takeover is slow if the mirror's disk has a backlog",
+			checkDuration("takeover", takeoverTime, promisedTakeoverTime), "the takeover took")
 	})
 }
 

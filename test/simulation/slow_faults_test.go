@@ -20,6 +20,8 @@ type slowness struct {
 	diskLimiter        *rate.Limiter
 	diskOperationCount uint64
 	onProbeBlockRead   func()
+	// diskBytesPerSecond, unless it is 0, adds the time of each write to workDelay.
+	diskBytesPerSecond int
 }
 
 // reserveDisk returns the extra delay of blocking work that is submitted at now.
