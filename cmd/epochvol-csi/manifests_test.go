@@ -17,7 +17,7 @@ import (
 	"k8s.io/client-go/kubernetes/scheme"
 )
 
-// readPodTemplates returns that of each DaemonSet and Deployment, by its name.
+// readPodTemplates returns that of each DaemonSet and Deployment, by its kind and name.
 func readPodTemplates(t *testing.T) map[string]corev1.PodTemplateSpec {
 	paths, err := filepath.Glob("../../packaging/kubernetes/*.yaml")
 	if err != nil {
@@ -36,9 +36,9 @@ func readPodTemplates(t *testing.T) map[string]corev1.PodTemplateSpec {
 			decoded, _, err := scheme.Codecs.UniversalDeserializer().Decode([]byte(document), nil, nil)
 			switch workload := decoded.(type) {
 			case *appsv1.DaemonSet:
-				templates[workload.Name] = workload.Spec.Template
+				templates["DaemonSet/"+workload.Name] = workload.Spec.Template
 			case *appsv1.Deployment:
-				templates[workload.Name] = workload.Spec.Template
+				templates["Deployment/"+workload.Name] = workload.Spec.Template
 			default:
 				t.Fatalf("%s has a %T (error: %v), expected a DaemonSet or a Deployment", path, decoded, err)
 			}
@@ -66,13 +66,13 @@ func TestEachReleaseChangesEveryPodTemplate(t *testing.T) {
 func TestDeviceServerHasItsOwnPod(t *testing.T) {
 	isServer := func(container corev1.Container) bool { return slices.Contains(container.Command, "serve") }
 	var serverPods []corev1.PodSpec
-	for _, template := range readPodTemplates(t) {
-		if slices.ContainsFunc(template.Spec.Containers, isServer) {
+	for name, template := range readPodTemplates(t) {
+		if strings.HasPrefix(name, "DaemonSet/") && slices.ContainsFunc(template.Spec.Containers, isServer) {
 			serverPods = append(serverPods, template.Spec)
 		}
 	}
 	if len(serverPods) != 1 {
-		t.Fatalf("%d workloads run `attachment serve`, expected 1", len(serverPods))
+		t.Fatalf("%d DaemonSets run `attachment serve`, expected 1", len(serverPods))
 	}
 	if pod := serverPods[0]; len(pod.Containers) != 1 || !pod.HostPID {
 		t.Errorf("the pod of `attachment serve` has %d containers and hostPID=%t, expected 1 and true", len(pod.Containers), pod.HostPID)

@@ -26,7 +26,7 @@ func TestDrillRefusesStandbyThatHasReceivedNothing(t *testing.T) {
 				c.task.SleepFor(delay)
 				response, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).UpdateDrill,
 					&epochvolv1.UpdateDrillRequest{Target: "first", DrillId: 1, LifetimeSeconds: 10})
-				if err == nil || !strings.Contains(err.Error(), "not complete") {
+				if delay > 0 || err == nil || !strings.Contains(err.Error(), "not complete") {
 					c.requireDrillOn(c.standby, 2, response, err) // The former standby is the witness, and has the whole copy.
 				}
 			})

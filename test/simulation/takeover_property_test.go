@@ -218,6 +218,19 @@ func TestVolumeSurvivesOwnerCrashAfterDelayedMirror(t *testing.T) {
 	}, health.NetworkSlow, health.CPUStarved)
 }
 
+// The owner crashes 2 s after the verdict, while calls fail at random.
+func TestIdleVolumeSurvivesOwnerCrashJustAfterVerdictOfDelayedMirror(t *testing.T) {
+	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
+		c.preemptionPercent = 0
+		mirror := c.waitUntilMirrorComplete()
+		slowFaults[health.NetworkSlow](c, mirror)
+		c.requireCause(mirror, health.NetworkSlow)
+		c.task.SleepFor(2 * time.Second)
+		c.requireSuccess(c.checkOwnerCrash(promisedRecoveryTime))
+		c.requireSameGeneration()
+	})
+}
+
 // slowMirrorOfBusyVolume returns once the volume has dropped its mirror, and commits at its usual latency.
 func (c *scenario) slowMirrorOfBusyVolume(cause health.Cause) {
 	mirror := c.waitUntilMirrorComplete()
