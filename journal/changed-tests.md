@@ -620,3 +620,38 @@ A model that wrote none of the changes compared every changed or deleted test, m
 The review ends at cc144191, whose later changes only add cases. Of 26 mutations that name these tests or their neighbours, three survive the named test, and did so at b501b836 too: `owner-releases-reference-copy`, `region-ignores-returning-standby` and `region-ignores-unreached-former-standby`. The whole package was not run against them.
 
 Two later changes were read by someone who had not written them. `TestWitnessKeepsRelayedRangesThatARepairAwaits` gives its witness the lease that a discard now needs, and `TestFillEndsAlthoughItsSourceIsOverwritten` uses shared helpers. Both keep their assertions.
+
+## Review of the changes from cc144191 on
+
+A model that wrote none of the changes compared every changed or deleted test, model and mutation with that commit. These were weaker, and are repaired.
+
+| Test | What it had lost | Repair |
+|---|---|---|
+| `TestVolumeSurvivesOwnerCrashAfterDelayedMirror` | The idle volume whose owner crashes 2 s after the verdict, and the injected faults of calls | That case is `TestIdleVolumeSurvivesOwnerCrashJustAfterVerdictOfDelayedMirror` |
+| `TestDrillRefusesEmptyStandbyWhileOwnerIsSilent` | The refusal, since the drill now opens on the witness | `TestDrillRefusesEmptyStandbyWhileOwnerAndWitnessAreSilent` requires it |
+| `TestDrillRefusesStandbyThatHasReceivedNothing` | It accepted a refusal or a drill at both delays | After 10 s it requires the drill. At once, the result depends on the seed |
+| `TestDeviceServerHasItsOwnPod` | It accepted a Deployment | It requires a DaemonSet |
+
+| Accepted change | Reason |
+|---|---|
+| Eight expected failures became assertions | Each keeps its fault, and its limit or a lower one |
+| The tests of a host's journal lose a write in every run | Stricter: a skip is gone |
+| `TestKernelDeviceSurvivesKillDuringResize` looks for the freeze in the root cgroup | The child runs there now. The kill still waits for the freeze |
+| 7678f7c4 admits any number of children before the one that sends the reply | A repeated drain starts more of them. The instant of the kill and the assertions are unchanged |
+| The fake kernel withholds a read instead of a trim, and `TestOnlyOneSmallReadIsWithheld` replaces the test of flushes | No flush is withheld any more. The test of the wait also detects a repeated reply |
+| The simulation's `editResponse` and `editGrant` | They are unset by default, and the model inspects a response before its edit. They only remove fields, and so cannot show another difference of 77829a80 |
+| `TestRunningOwnerWaitsForAFollowerAfterUnfencedRebuild` has a node that ignores the fence | The assertions are the same. The fenced case is served, and `rebuild_fence_test.go` checks that no missed epoch serves. Its mutation replaces that of a forced rebuild, whose test remains |
+| `TestEarlierReleaseIsNotRegisteredAfterAVolatileSeal` is deleted with its rule | Its replacement checks the promise itself: the old owner answers no read |
+| `TestDrainOfFirstOwnerEndsWhileHoldersRegionIsFailed` no longer restores the region | It requires the drain's end before that |
+| `hasOnlyContentChanged` also accepts a promotion after the loss of the owner's store | See below. The report's bounds and its claims of flushes are then unchecked, but `checkNewEpoch` requires that such an epoch has lost no write |
+
+Seeds 9512020 and 9519061 failed at c1ab2b4f, since a report had no `acknowledged_until_time`. The owner's disk was lost, and an operator's promotion of an uncompared standby preceded the automatic recovery. The fork was lossless, so the complete report has no lost write to bound, and only the content may have changed. The check already allowed that for the reason `disk_loss`. It now also does for a promotion after the owner's store was lost.
+
+### The list of bugs
+
+| Finding | Change |
+|---|---|
+| The busy volume with a slow mirror had become a limit, although [a fix with a cost exists](bugs/owner-crash-after-slow-mirror.md) | It is a bug again |
+| A rebuild beside nodes of 77829a80 was only a caveat of the manual | It is a bug, whose test shows a stale read |
+| A takeover after a switchover, new data without a controller, and the cancelled drain of a down node were only in the journal | Each is a bug with a test |
+| Two bugs had no test | Both have one. The restart during bursts was worse than listed: up to 6.04 s instead of 5.3 s |

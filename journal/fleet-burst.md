@@ -89,7 +89,7 @@ Spare cores raised the burst from about 61% to 81%, and no node needed more than
 Wrong guess: that the guarantee was too small for the burst. Fifteen times as much changed nothing.
 
 ## Question 5, written before the run
-No code with three copies has run at the brief's size. Do 48 four-core nodes hold 300,000 blocks/s for 30 minutes under the real-size condition, and how much of the burst do they carry, now that a late follower no longer lowers its link's rate? Are all 4,000 volumes writable within 15 s of a region's loss in a burst, and through a further node's loss and the failback? A quarter cannot answer: a node there has 8 remote partners instead of 32, and the controller a quarter of the groups. One cluster of the specified size runs all of it.
+No code with three copies has run at the full size. Do 48 four-core nodes hold 300,000 blocks/s for 30 minutes under the real-size condition, and how much of the burst do they carry, now that a late follower no longer lowers its link's rate? Are all 4,000 volumes writable within 15 s of a region's loss in a burst, and through a further node's loss and the failback? A quarter cannot answer: a node there has 8 remote partners instead of 32, and the controller a quarter of the groups. One cluster of the specified size runs all of it.
 
 [docs/fleet.md](../docs/fleet.md) has the figures. The 30 minutes and the burst ran at feefa026, and the faults at 7143f6bf. Later commits change reservations, returning standbys and reference copies.
 

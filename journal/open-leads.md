@@ -23,6 +23,19 @@ Independent tests of the fixes reported these. Each was seen once without a cont
 | Failovers | Once, all surviving nodes restarted just before a dead region was marked `failed`. The failover waited at least 55 s, while `blocked_reason` advised `volume promote` | Possibly the [minute that a starting node gets](#tail-offers) |
 | Drills | Deleting the volume that a drill named ended the drill of its whole group | Unknown |
 | Kubernetes | After an outage of its API server, the recovery controller warned once that a node holds a volume without a pod, although that pod was running | `planRelease` reads the informer's pods |
+| Kubernetes | From the code only: a pod that is still `Pending` has no device record, although it may have mounted its volume. If its node is cut off from epochvol and still renews its Lease, that node is never fenced, and the pod stays | `hasMounted` needs a started container |
+| Kubernetes | From the code only: the kubelet's graceful shutdown may stop `epochvol-attachments` before the unmounts, and before `epochvol-shutdown` runs | Only its priority class orders that pod |
+| Devices | From the code only: a resize can withhold the reply to the server's own read of one byte, instead of the kernel's. The child then has no reply for the kernel | `replyGate` accepts the read of `probeExport` |
+| Devices | From the code only: a host's start can wait behind its own waiting devices if its filesystem's journal is full | [It creates a socket and a link](bugs/waiting-devices-block-host-sync.md) |
+| Capacity | From the code only: a region can be unable to hold a failover below the 88% at which `status` warns | `describeFailoverCapacity` omits the mirrors' copies that must stay |
+| Discards | From the code only: a mirror's eviction and a permanent witness's unpinning count a [delayed heartbeat](bugs/witness-discards-on-delayed-proof.md) from its arrival | They need no lease from the standby |
+| Loss window | From the code only: if both remote followers are in one region and only the first one's path is slow, the second gets a crashed owner's tail late | [No duplicate within a region](tail-duplicates.md#not-covered) |
+| Scrub | From the code only: an overwritten, corrupt block of an outdated copy still raises the alert while the owner is unreachable | [Only the owner's answer excuses it](bugs/scrub-counts-discarded-versions.md) |
+| Logs | Once, a request that waited 4 s for `--max-iops` or `--max-bandwidth` logged no `slow NBD request`. The runbook then advises a search for retransmissions | Unknown |
+| Status | Once, while the owner was down, `volume show` printed the last sequence 559, although the standby had 562 | It prints the record's floor |
+| Status | Once, after a rebuild, `node list` showed a capacity of 0 B for a node that had not answered | Unknown |
+| Reports | Once, `failover export` took 30 s after its first holder had been paused. It succeeded | Unknown |
+| Returns | Once, a node's `epochvol_replicas` exceeded its roles by one for 110 s after a lossy failover | It may have held the lost writes |
 
 Reviews found these tests less strict than they once were:
 
@@ -37,7 +50,3 @@ Reviews found these tests less strict than they once were:
 ## Late commits and the discard check
 
 Seed 1848 of `TestRandomFaultsWithStatusChecks` failed the discard check at 0dbcd266. A controller released a retired mirror on a valid proof, and every machine then lost power. The transaction committed 5.07 s later, past the check's 5 s. The owner, the standby and the witness still had the data on their disks, so nothing was changed.
-
-## A report without an upper bound
-
-Seeds 9512020 and 9519061 failed at c1ab2b4f, since a report had no `acknowledged_until_time`. The owner's disk was lost, and an operator's promotion of an uncompared standby preceded the automatic recovery. The fork was lossless, so the complete report has no lost write to bound, and only the content may have changed. The check already allowed that for the reason `disk_loss`. It now also does for a promotion after the owner's store was lost.

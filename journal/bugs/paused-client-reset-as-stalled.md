@@ -39,7 +39,7 @@ Without those exchanges no socket waited. Without the longer allowance, the `nbd
 The later end now applies. And the receive buffer stayed at 16 KiB for the whole allowance, which held a resumed client at 0.1 MB/s. It now grows after 1 s of traffic.
 `TestClientThatIsPacedAfterRetransmissionIsNotStalled` fails without either change, and without the longer allowance. The `nbdcopy` script then passed 3 of 3 runs,
 and the original script closed 0 of 400 connections.
-A second developer then ran the `nbdcopy` script 12 times without a reset. Before these two changes, 2 of 12 runs had one.
+A later test ran the `nbdcopy` script 12 times without a reset. Before these two changes, 2 of 12 runs had one.
 
 ## A small buffer under a large window
 

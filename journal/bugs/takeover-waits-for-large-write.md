@@ -1,6 +1,6 @@
 # A takeover waited for one large write
 
-**Found by** the developer of [the limit of the unconfirmed log](unbounded-unconfirmed-log.md).
+**Found by** the work on [the limit of the unconfirmed log](unbounded-unconfirmed-log.md).
 
 **How it showed.** A promoted mirror served only after it had delivered a write of 32 MiB, which takes 17 s at 2 MB/s.
 

@@ -1,6 +1,6 @@
 # A region could stay `resyncing` after an upgrade during its outage
 
-**Found by** the developer of `max_end`, as an expected failure.
+**Found by** the work on `max_end`, as an expected failure.
 
 **How it showed.** 77829a80 did a failover, and then a planned change of owner. The record had no `max_end`, and the reports no longer gave one. A full node of the returned region then kept its former mirrors, whose space the standbys needed.
 

@@ -1,6 +1,6 @@
 # A write above 2 MiB waited for another volume's large write
 
-**Found by** the developer of [the same fix for smaller writes](unbounded-unconfirmed-log.md).
+**Found by** the work on [the same fix for smaller writes](unbounded-unconfirmed-log.md).
 
 **How it showed.** At 1 MB/s, a write of 3 MiB ended only after another volume's write of 32 MiB.
 
