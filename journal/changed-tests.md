@@ -634,7 +634,7 @@ A model that wrote none of the changes compared every changed or deleted test, m
 
 | Accepted change | Reason |
 |---|---|
-| Eight expected failures became assertions | Each keeps its fault, and its limit or a lower one |
+| Seven expected failures became assertions | Each keeps its fault, and its limit or a lower one |
 | The tests of a host's journal lose a write in every run | Stricter: a skip is gone |
 | `TestKernelDeviceSurvivesKillDuringResize` looks for the freeze in the root cgroup | The child runs there now. The kill still waits for the freeze |
 | 7678f7c4 admits any number of children before the one that sends the reply | A repeated drain starts more of them. The instant of the kill and the assertions are unchanged |
