@@ -647,11 +647,13 @@ A model that wrote none of the changes compared every changed or deleted test, m
 
 Seeds 9512020 and 9519061 failed at c1ab2b4f, since a report had no `acknowledged_until_time`. The owner's disk was lost, and an operator's promotion of an uncompared standby preceded the automatic recovery. The fork was lossless, so the complete report has no lost write to bound, and only the content may have changed. The check already allowed that for the reason `disk_loss`. It now also does for a promotion after the owner's store was lost.
 
+Eight mutations that name these tests or the three earlier survivors were run again, and each was caught.
+
 ### The list of bugs
 
 | Finding | Change |
 |---|---|
 | The busy volume with a slow mirror had become a limit, although [a fix with a cost exists](bugs/owner-crash-after-slow-mirror.md) | It is a bug again |
 | A rebuild beside nodes of 77829a80 was only a caveat of the manual | It is a bug, whose test shows a stale read |
-| A takeover after a switchover, new data without a controller, and the cancelled drain of a down node were only in the journal | Each is a bug with a test |
+| A takeover after a switchover, new data without a controller, a host's unreadable certificate and the cancelled drain of a down node were only in the journal | Each is a bug with a test |
 | Two bugs had no test | Both have one. The restart during bursts was worse than listed: up to 6.04 s instead of 5.3 s |

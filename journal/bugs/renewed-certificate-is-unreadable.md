@@ -11,7 +11,7 @@ After a rotation of the CA, the revoked administrator was still accepted. A data
 
 A process cannot repair files that it may not read, and must not stop for a copy in progress. It used to say so only in its log, and only after a handshake had made it read them.
 Each heartbeat and each poll of a controller now starts a reload, without waiting for the disk, and carries the last error. `status` prints that, and `epochvol_certificate_reload_failed` raises an alert.
-The log has each error once, instead of every second. A client, such as `attachment serve`, has no heartbeat, and reports the error only in its log.
+The log has each error once, instead of every second. A client, such as `attachment serve`, has no heartbeat, and reports the error only in its log. That is still open, and `TestHostReportsUnusableCertificateFiles` is an expected failure.
 
 **Cost.** `setup` visits each file of a store once. Each node and controller reads three small files and verifies one signature a second.
 
