@@ -25,6 +25,7 @@ Independent tests of the fixes reported these. Each was seen once without a cont
 | Kubernetes | After an outage of its API server, the recovery controller warned once that a node holds a volume without a pod, although that pod was running | `planRelease` reads the informer's pods |
 | Kubernetes | From the code only: a pod that is still `Pending` has no device record, although it may have mounted its volume. If its node is cut off from epochvol and still renews its Lease, that node is never fenced, and the pod stays | `hasMounted` needs a started container |
 | Kubernetes | From the code only: the kubelet's graceful shutdown may stop `epochvol-attachments` before the unmounts, and before `epochvol-shutdown` runs | Only its priority class orders that pod |
+| Kubernetes | Once, with a counted error of ext4 and `fsfreeze`, NodeUnpublishVolume did not return within 20 s | The probe for a shutdown waits in `removexattr`, with the volume's lock |
 | Devices | From the code only: a resize can withhold the reply to the server's own read of one byte, instead of the kernel's. The child then has no reply for the kernel | `replyGate` accepts the read of `probeExport` |
 | Devices | From the code only: a host's start can wait behind its own waiting devices if its filesystem's journal is full | [It creates a socket and a link](bugs/waiting-devices-block-host-sync.md) |
 | Capacity | From the code only: a region can be unable to hold a failover below the 88% at which `status` warns | `describeFailoverCapacity` omits the mirrors' copies that must stay |

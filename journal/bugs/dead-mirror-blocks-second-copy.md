@@ -20,7 +20,7 @@ Postponing the first repair too made `TestLateMirrorRepairsOldOwnersLostWrite` f
 **Cost.** A drain of the mirror waits for that holder, and names it. No test guards against the retries.
 Just after its region's return, the removal of a dead mirror took 22 s instead of 1 to 3 s.
 
-**Open.** In a failed region, `rebuild_delay` does not end that wait: `TestDrainOfFirstOwnerEndsWhileHoldersRegionIsFailed` is an expected failure.
+In a failed region, `rebuild_delay` did not end that wait until [a later fix](drain-waits-for-failed-region.md).
 A holder in a failed region is not replaced, so releasing the mirror could leave one intact copy of a block. A fix must first replace that holder, and none was attempted.
 
 **Tests.** `TestSecondCopyDoesNotWaitForUnreachableFirstOwner`, `TestAbsentFirstOwnerIsKeptUntilBothHoldersAreRepaired` and `TestDrainingFirstOwnerRepairsHoldersThatReturnInTurn`.

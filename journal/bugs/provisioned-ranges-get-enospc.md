@@ -59,8 +59,8 @@ All processes shared four cores with other tests, so the figures are lower bound
 Two ways into the second case could be removed:
 
 - A group that fits in its witness leaves a full standby, and other data then fills that witness. Refusing all such growth would end that, but would also refuse new data while a witness has ample room.
-- A full standby misses only overwrites, as during a restart. It could catch up in place, but it [unpins](full-standby-gives-up-its-state.md) only if the result fits below its limit. **This is an open bug**, and
-  `TestFullStandbyCatchesUpOnMissedOverwrites` is expected to fail. A fix must let the backfill and the live log of an unpinned standby use the space for overwrites. It also needs the owner's exact size under load,
+- A full standby misses only overwrites, as during a restart. It could catch up in place, but it [unpins](full-standby-gives-up-its-state.md) only if the result fits below its limit. That bug was [fixed later](full-standby-never-catches-up.md), as
+  `TestFullStandbyCatchesUpOnMissedOverwrites` shows. A fix had to let the backfill and the live log of an unpinned standby use the space for overwrites. It also needed the owner's exact size under load,
   since a standby that unpins and then stalls has no state of its own.
 
 | Reply in those cases | Why not |

@@ -18,7 +18,7 @@ The clocks differ, so that is the second measurement that arrives after the sear
 
 **Cost.** The first copy leaves a filling node two measurements later, which is about 2 s.
 
-**Open.** A group that grows after its move has begun can still [leave that move unfinished](retired-standby-keeps-trimmed-data.md).
+A group that grew after its move had begun could still [leave that move unfinished](retired-standby-keeps-trimmed-data.md), until a later fix.
 
 **Test.** `TestDepartureUsesASizeThatIsNewerThanTheNodesFill`.
 
