@@ -654,6 +654,6 @@ Eight mutations that name these tests or the three earlier survivors were run ag
 | Finding | Change |
 |---|---|
 | The busy volume with a slow mirror had become a limit, although [a fix with a cost exists](bugs/owner-crash-after-slow-mirror.md) | It is a bug again |
-| A rebuild beside nodes of 77829a80 was only a caveat of the manual | It is a bug, whose test shows a stale read |
+| A rebuild beside nodes of 77829a80, and an incident during an election, were only caveats of the manual | Each is a bug with a test. The first shows a stale read |
 | A takeover after a switchover, new data without a controller, a host's unreadable certificate and the cancelled drain of a down node were only in the journal | Each is a bug with a test |
 | Two bugs had no test | Both have one. The restart during bursts was worse than listed: up to 6.04 s instead of 5.3 s |

@@ -6,5 +6,5 @@
 - **Cause:** an incident was the sum of its failover reports. A restart has no report, a pause not even a new epoch, and the waiting volumes were counted only until the return.
 - **Fix:** at the return of a node that was seen down, each group that it still owns gets an entry, which gets its time once the owner serves.
 - **Rejected:** entries from the beginning of the failure, which would double the quorum's writes in a region's failover. Counting them in `writable_volume_count`, which scripts compare with `moved_volume_count`.
-- **Remainder:** a controller that takes over after the return has not seen the node down, and adds no entry. A rebuild of the quorum loses these entries. The manual says so.
+- **Remainder:** a controller that takes over after the return has not seen the node down, and adds no entry. A rebuild of the quorum loses these entries. That is a known issue, and `TestIncidentIncludesVolumeThatResumedDuringAnElection` is an expected failure.
 - **Test:** `TestIncidentIncludesVolumeThatWaitedForItsNode`.
