@@ -25,8 +25,8 @@ const (
 	drainPollInterval = 10 * time.Millisecond
 	// A queue is drained after idlePollCount consecutive checks without another request.
 	idlePollCount = 10
-	// drainTimeout bounds the delay of the withheld reply, whose memory another request may need.
-	// The next check of the device continues the drain.
+	// drainTimeout bounds the time in which a reply is withheld and no other request ends, since one may
+	// need that reply's memory. The next check of the device repeats the drain.
 	drainTimeout = 10 * time.Second
 	// Only a read is withheld, because the kernel queues flushes behind an unanswered flush or FUA write.
 	maxWithheldReadBytes = 4096
@@ -35,7 +35,9 @@ const (
 // replyGate can withhold the replies of a connection.
 type replyGate struct {
 	isClosed atomic.Bool
-	mutex    sync.Mutex
+	// hasPassedReply is set by each reply that the closed gate does not withhold.
+	hasPassedReply atomic.Bool
+	mutex          sync.Mutex
 	// withheld has at most one read, unless withholdsAll is set.
 	withheld     []withheldReply
 	withholdsAll bool
@@ -59,6 +61,8 @@ func (g *replyGate) withholdReply(request *nbd.Request, sendReply func(*nbd.Requ
 	isWithheld = g.isClosed.Load() && (g.withholdsAll || len(g.withheld) == 0 && isSmallRead)
 	if isWithheld {
 		g.withheld = append(g.withheld, withheldReply{request, sendReply})
+	} else {
+		g.hasPassedReply.Store(true)
 	}
 	return isWithheld
 }
@@ -123,9 +127,7 @@ func (k *kernelClient) growDevice(ctx context.Context, sizeBytes uint64) error {
 // drainQueue returns isDrained=true once SetSize would wait for no request but the withheld one, on an open
 // connection. isFrozen is false then if this kernel waits for no request at all.
 func (k *kernelClient) drainQueue(ctx context.Context, connection *kernelExport) (isDrained, isFrozen bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
-	defer cancel()
-	isFreezeNew := false
+	isFreezeNew, progressTime := false, time.Now()
 	for idleCount := 0; idleCount < idlePollCount; idleCount++ {
 		if !clock.SleepFor(ctx, drainPollInterval) || isClosed(connection.closed) {
 			return false, false, nil
@@ -134,7 +136,7 @@ func (k *kernelClient) drainQueue(ctx context.Context, connection *kernelExport)
 			if err := k.requestRead(); err != nil {
 				return false, false, err
 			}
-			idleCount = -1
+			idleCount, progressTime = -1, time.Now() // The read may wait behind a long queue.
 			continue
 		}
 		if k.freeze == nil || isClosed(k.freeze.GetDoneChannel()) {
@@ -153,7 +155,15 @@ func (k *kernelClient) drainQueue(ctx context.Context, connection *kernelExport)
 		if err != nil {
 			return false, false, err
 		}
-		if pendingCount > 1 || connection.queue.requestCount.Load() > 0 || !k.freeze.IsWaiting() {
+		// Only a frozen queue has a finite number of replies.
+		isWaiting := k.freeze.IsWaiting()
+		if connection.gate.hasPassedReply.Swap(false) && isWaiting {
+			progressTime = time.Now()
+		}
+		if pendingCount > 1 || connection.queue.requestCount.Load() > 0 || !isWaiting {
+			if time.Since(progressTime) > drainTimeout {
+				return false, false, nil
+			}
 			idleCount = -1
 		}
 	}

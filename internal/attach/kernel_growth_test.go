@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/device"
@@ -82,6 +84,52 @@ func startBusyGrowth(t *testing.T) (k *kernelClient, kernel *busyKernel, sendTri
 	go func() { result <- k.updateDevice(t.Context()) }()
 	nbdtest.WaitUntil(t, "the queue is frozen", kernel.isFrozen.Load)
 	return k, kernel, sendTrim, result
+}
+
+// slowKernel answers the drain's read after readDelay, and then one write per replyInterval.
+type slowKernel struct {
+	busyKernel
+	gate                     *replyGate
+	readDelay, replyInterval time.Duration
+	replies                  sync.WaitGroup
+}
+
+func (k *slowKernel) StartRead() (device.Operation, error) {
+	k.replies.Go(func() {
+		time.Sleep(k.readDelay)
+		k.gate.passReply(&nbd.Request{Command: nbd.CommandRead, Length: 512}, func(*nbd.Request) {})
+		for k.pendingCount.Load() > 1 {
+			time.Sleep(k.replyInterval)
+			k.gate.passReply(&nbd.Request{Command: nbd.CommandWrite}, func(*nbd.Request) { k.pendingCount.Add(-1) })
+		}
+	})
+	return k.drained, nil
+}
+
+func TestDrainTimesOutOnlyWithoutProgress(t *testing.T) {
+	for name, test := range map[string]struct {
+		readDelay, replyInterval time.Duration
+		expectsDrain             bool
+	}{
+		"late read":     {2 * drainTimeout, time.Millisecond, true},
+		"long queue":    {0, drainTimeout / 2, true},
+		"blocked write": {0, 2 * drainTimeout, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				connection := &kernelExport{export: &export{backend: backend{queue: &requestQueue{}}}}
+				connection.gate.isClosed.Store(true)
+				kernel := &slowKernel{gate: &connection.gate, readDelay: test.readDelay, replyInterval: test.replyInterval}
+				defer kernel.replies.Wait()
+				kernel.drained = make(fakeOperation)
+				kernel.pendingCount.Store(8)
+				isDrained, _, err := (&kernelClient{device: kernel}).drainQueue(t.Context(), connection)
+				if err != nil || isDrained != test.expectsDrain {
+					t.Errorf("isDrained=%t err=%v, expected %t and no error", isDrained, err, test.expectsDrain)
+				}
+			})
+		})
+	}
 }
 
 func TestChangeOfSizeWaitsOnlyForWithheldReply(t *testing.T) {

@@ -221,16 +221,29 @@ func TestKernelDeviceSurvivesKillDuringResize(t *testing.T) {
 	path := h.addDevice("db")
 	c.runCommand("volume", "update", "db", "--max-iops", "2")
 	h.RunScript(`for index in $(seq 16); do
-		(until [ -e /run/stop ]; do dd if=` + path + ` of=/dev/null iflag=direct skip=${index}000 count=1 || exit; done
+		(until [ -e /run/stop ]; do dd if=` + path + ` of=/dev/null iflag=direct skip=${index}000 count=1 || exit
+			touch /run/started-$index; done
 		echo >>/run/ended) 2>/dev/null & done`)
+	h.waitForSuccess("[ $(ls /run | grep -c ^started-) = 16 ]")
 	processID := h.RunScript("systemctl show --value -p MainPID epochvol-attach")
-	c.runCommand("volume", "resize", "db", "--size", "640MiB")
-	// The children have left the unit's control group.
-	h.RunScript(`until grep -qs freeze_queue $(sed 's|.*|/proc/&/stack|' /sys/fs/cgroup/cgroup.threads)
-		do sleep 0.1; done; epochvol attachment disconnect db; systemctl kill --signal KILL epochvol-attach`)
-	h.RunScript(fmt.Sprintf("timeout 20 sh -c 'while [ -e /proc/%s ]; do sleep 0.2; done'", processID))
+	sizeMiB := 512
+	getSizeCheck := func() string {
+		return fmt.Sprintf("[ $(cat /sys/block/%s/size) = %d ]", filepath.Base(path), sizeMiB<<20/512)
+	}
+	// A slow guest can miss a whole drain, and then needs another one.
+	for isKilled := false; !isKilled; {
+		if sizeMiB += 128; sizeMiB > 1024 {
+			t.Fatal("the device has grown 4 times without a visible freeze")
+		}
+		c.runCommand("volume", "resize", "db", "--size", fmt.Sprint(sizeMiB, "MiB"))
+		// The children have left the unit's control group.
+		isKilled = h.RunScript(`until grep -qs freeze_queue $(sed 's|.*|/proc/&/stack|' /sys/fs/cgroup/cgroup.threads)
+			do if `+getSizeCheck()+`; then exit 0; fi; sleep 0.1; done
+			epochvol attachment disconnect db >/dev/console; systemctl kill --signal KILL epochvol-attach; echo killed`) != ""
+	}
+	h.waitForSuccess("[ ! -e /proc/" + processID + " ]")
 	c.runCommand("volume", "update", "db", "--max-iops", "1000")
-	h.waitForSuccess(fmt.Sprintf("[ $(cat /sys/block/%s/size) = %d ]", filepath.Base(path), 640<<20/512))
+	h.waitForSuccess(getSizeCheck())
 	h.waitForSuccess("touch /run/stop /run/ended; [ $(wc -l </run/ended) = 16 ]")
 }
 
@@ -248,7 +261,7 @@ func TestKernelDeviceSurvivesKillWhileChangeOfSizeWaits(t *testing.T) {
 	const functions = `host=$(systemctl show --value -p MainPID epochvol-attach)
 		admit_child() { cat /run/epochvol/cgroup.procs >/dev/null; }
 		wait_for_child() {
-			until child=$(grep -ls ^epochvol- $(sed 's|.*|/proc/&/cmdline|' /sys/fs/cgroup/system.slice/epochvol-attach.service/cgroup.procs) |
+			until child=$(grep -ls fifo_open $(sed 's|.*|/proc/&/stack|' /sys/fs/cgroup/system.slice/epochvol-attach.service/cgroup.procs) |
 				cut -d/ -f3 | head -n 1) && [ -n "$child" ]; do sleep 0.1; done
 			echo $child >/sys/fs/cgroup/cgroup.procs
 		}

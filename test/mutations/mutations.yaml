@@ -5100,6 +5100,14 @@
     - file: internal/attach/kernel_growth.go
       old: "pendingCount > 1 || "
       new: "pendingCount < 0 || "
+- name: drain-ignores-progress
+  rule: A drain continues while the frozen queue gets replies
+  package: ./internal/attach
+  test: TestDrainTimesOutOnlyWithoutProgress
+  edits:
+    - file: internal/attach/kernel_growth.go
+      old: "g.hasPassedReply.Store(true)"
+      new: "g.hasPassedReply.Store(false)"
 - name: server-writes-beside-taken-reply
   rule: The server sends nothing until the child has sent the taken reply
   package: ./internal/attach
