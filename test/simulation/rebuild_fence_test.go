@@ -244,3 +244,31 @@ func TestStreamWithoutQuorumStartsAfterFollowersAssignment(t *testing.T) {
 		}
 	})
 }
+
+// The standby belongs to the first rebuilt quorum, so it refuses the epoch of the second. It still grants leases.
+func TestWitnessConfirmsForkThatStandbyRefusesAfterSecondRebuild(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		c.callFaultPercent = 0
+		c.loseQuorum()
+		c.rebuildQuorum(c.task)
+		c.waitUntilEpoch(2)
+		c.waitUntilRepaired()
+		c.task.SleepFor(5 * time.Second)
+		previousEpoch := c.group.record.Epoch
+		c.loseQuorum()
+		c.network.isCallLost = func(to *node, _ *wire.NodeRequest) bool { return to == c.standby }
+		c.rebuildQuorum(c.task)
+		c.waitUntilEpoch(previousEpoch + 1)
+		c.task.SleepFor(3 * time.Second)
+		if epoch := c.standby.instance.getReplica(c.group).Record.Epoch; epoch != previousEpoch {
+			c.reportFailure("the standby has epoch %d, expected %d", epoch, previousEpoch)
+		}
+		if epoch := c.group.getCurrentEpoch(); !epoch.isForkConfirmed {
+			c.reportFailure("no follower has confirmed the fork of %s within 3s", epoch)
+		}
+		c.connectToOwner()
+		c.writeBlocks(2)
+		c.endAllFaults()
+		c.waitUntilRepaired()
+	})
+}
