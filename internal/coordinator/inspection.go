@@ -218,7 +218,7 @@ func (c *Coordinator) planVerifiedStandby(g *group, edit *recordEdit) {
 	c.dropLostReferenceCopy(edit)
 	c.clearUnverifiedCopy(edit, standby, g.verifiedStandby)
 	c.clearUnverifiedCopy(edit, edit.record.FindCountedFollower(wire.Role_ROLE_MIRROR), g.verifiedMirror)
-	c.clearUnverifiedCopy(edit, edit.record.FindFullWitness(), g.verifiedWitness)
+	c.clearUnverifiedWitness(edit, g.verifiedWitness)
 	if n := c.findStore(edit.record.ReferenceCopy); n != nil && n.record.IsDraining {
 		g.blockedReason = describeReferenceDrainWait(edit.record) // The drain began before the failover.
 	}

@@ -72,6 +72,15 @@ func (c *Coordinator) clearUnverifiedCopy(edit *recordEdit, follower *wire.Follo
 	}
 }
 
+// clearUnverifiedWitness is clearUnverifiedCopy for the full witness. Until its region is active, markReturningWitnessCopy
+// would list it again in every plan, so only the match of a reference copy is stored.
+func (c *Coordinator) clearUnverifiedWitness(edit *recordEdit, verification *wire.VerifiedStandby) {
+	witness := edit.record.FindFullWitness()
+	if witness != nil && (c.regions[witness.Member.Region].isActive() || isReferenceCopy(edit.record, witness)) {
+		c.clearUnverifiedCopy(edit, witness, verification)
+	}
+}
+
 // isCopyIdentical reports whether the compared copy on node matches the owner's, snapshots included.
 func isCopyIdentical(result *wire.GroupResult, node string) bool {
 	return !slices.ContainsFunc(result.Differences, func(difference *wire.CopyDifference) bool { return difference.Node == node })
