@@ -112,10 +112,51 @@ func (m mount) hasShutDown() bool {
 			return true
 		}
 		// In some kernels, only the start of a transaction shows an aborted journal. The count of errors
-		// spares a healthy filesystem that transaction, and rules out an administrator's read-only remount.
-		return m.isWritable() && hasExt4Errors(m.path) && errors.Is(unix.Removexattr(m.path, probeAttributeName), unix.EROFS)
+		// spares a healthy filesystem that transaction.
+		return m.isWritable() && hasExt4Errors(m.path) && m.refusesExt4Transactions()
 	}
 	return false
+}
+
+// refusesExt4Transactions rules out an administrator's read-only remount through another mount. The mount
+// table cannot, because older kernels also make the superblock read-only at an abort.
+func (m mount) refusesExt4Transactions() bool {
+	isRefused := func() bool {
+		return !isExt4JournalClosed(m.sourcePath) && errors.Is(unix.Removexattr(m.path, probeAttributeName), unix.EROFS)
+	}
+	if !isRefused() {
+		return false
+	}
+	// A remount refuses transactions before it has written the cache, and syncfs(2) waits for its end.
+	directory, err := os.Open(m.path)
+	if err != nil {
+		return false
+	}
+	defer directory.Close()
+	_ = unix.Syncfs(int(directory.Fd())) // It may fail after an abort.
+	return isRefused()
+}
+
+// isExt4JournalClosed reports a journal without the feature needs_recovery, which a read-only remount or a
+// freeze clears and an abort leaves set. It also returns true if the superblock is unreadable.
+func isExt4JournalClosed(devicePath string) bool {
+	// s_feature_compat and s_feature_incompat are adjacent little-endian fields of the superblock.
+	const featuresOffset, hasJournalFlag, needsRecoveryFlag = 1024 + 0x5c, 0x4, 0x4
+	const readBytes = 4096
+	// After a failed write, a read through the page cache could overwrite the filesystem's own superblock.
+	file, err := os.OpenFile(devicePath, os.O_RDONLY|unix.O_DIRECT, 0)
+	if err != nil {
+		return true
+	}
+	defer file.Close()
+	buffer, err := unix.Mmap(-1, 0, readBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return true
+	}
+	defer func() { _ = unix.Munmap(buffer) }()
+	_, err = file.ReadAt(buffer, 0)
+	features := buffer[featuresOffset:]
+	return err != nil || features[0]&hasJournalFlag != 0 && features[4]&needsRecoveryFlag == 0
 }
 
 func hasExt4Errors(path string) bool {

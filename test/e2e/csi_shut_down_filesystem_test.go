@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/epochvol/epochvol/internal/csi"
@@ -62,4 +63,11 @@ func checkShutDownFilesystems(t *testing.T, kernel, logFilesystemType string) {
 		h.expectOutput(fmt.Sprintf("cd /run/%s-new; echo later >>file; sync file; cat file", name), "saved\nlater")
 	}
 	h.expectOutput(getPublishCommand("healthy", "third")+"; cd /run/healthy-third; sync file; cat file", "saved\ncached")
+
+	t.Log("After that error, a read-only remount is still no failure.")
+	h.waitForSuccess("mount -o remount,ro /run/healthy-new") // It fails during a probe's transaction.
+	if _, err := h.TryScript(getPublishCommand("healthy", "fourth")); err != nil && strings.Contains(err.Error(), "has shut down") {
+		t.Errorf("the mount of a further pod returned %v, expected no shutdown", err)
+	}
+	h.expectOutput("dd if=/run/healthy-old/file iflag=direct bs=4096 status=none", "saved\ncached")
 }

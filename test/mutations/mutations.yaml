@@ -5437,6 +5437,14 @@
     - file: internal/csi/shut_down_filesystems.go
       old: " && errors.Is(unix.Removexattr(m.path, probeAttributeName), unix.EROFS)"
       new: ""
+- name: csi-releases-remounted-filesystem
+  rule: An administrator's read-only remount is no shutdown, even after a counted error
+  package: ./test/e2e
+  test: TestCSIGivesReplacementPodWorkingFilesystem
+  edits:
+    - file: internal/csi/shut_down_filesystems.go
+      old: "!isExt4JournalClosed(m.sourcePath) && "
+      new: ""
 - name: csi-releases-busy-device
   rule: The node plugin releases no volume with a call in progress
   package: ./internal/csi
