@@ -57,10 +57,13 @@ type requestWait struct {
 }
 
 // beginWait appends wait to the list. If it is there already, it only changes its stage.
-func (c *connection) beginWait(wait *requestWait, stage string, header requestHeader, request *Request) {
+func (c *connection) beginWait(wait *requestWait, stage string, header requestHeader, submitted *serverRequest) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	wait.stage, wait.header, wait.request = stage, header, request
+	wait.stage, wait.header, wait.request, wait.submitted = stage, header, nil, submitted
+	if submitted != nil {
+		wait.request = &submitted.Request
+	}
 	if wait.next == nil {
 		wait.startScan = c.server.scanCount.Load()
 		wait.previous, wait.next = c.waits.previous, &c.waits
