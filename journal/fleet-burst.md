@@ -91,7 +91,7 @@ Wrong guess: that the guarantee was too small for the burst. Fifteen times as mu
 ## Question 5, written before the run
 No code with three copies has run at the full size. Do 48 four-core nodes hold 300,000 blocks/s for 30 minutes under the real-size condition, and how much of the burst do they carry, now that a late follower no longer lowers its link's rate? Are all 4,000 volumes writable within 15 s of a region's loss in a burst, and through a further node's loss and the failback? A quarter cannot answer: a node there has 8 remote partners instead of 32, and the controller a quarter of the groups. One cluster of the specified size runs all of it.
 
-[docs/fleet.md](../docs/fleet.md) has the figures. The 30 minutes and the burst ran at feefa026, and the faults at 7143f6bf. Later commits change reservations, returning standbys and reference copies.
+With a guarantee, 98% of the load was carried for 30 minutes, at a lag of at most 3.1 s. Under light load, the last volume was writable 4.3 s after a node's loss and 10.8 s after a region's. A region with all 4,000 volumes, lost in a burst with stores 20% full, needed 22.8 s. The 30 minutes and the burst ran at feefa026, and the faults at 7143f6bf. Later commits change reservations, returning standbys and reference copies.
 
 ### The steady load
 The fleet carried 298,000 blocks/s at best, and 288,000 in its worst minute.

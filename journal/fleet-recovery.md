@@ -86,16 +86,53 @@ My first guess was that the comparisons queue, since an owner runs one batch at 
 | A volume without an outdated copy moves at once | Not built. It would meet the 60 s, but reopens that bug: the new owner's crash would stop the volume for `node_timeout`. A volume that waits for its move is served |
 | A larger part of each commit for these copies | Not built. It takes that part from clients' writes, for a move that is not urgent |
 
+## The release: the whole fleet at c1147f94
+
+One set of machines ran the burst, and then the faults. `check` found no violation in either run. [docs/fleet.md](../docs/fleet.md) has the clients' figures.
+
+| Fault | Volumes | Detected | Sealed | Fetched | Committed | Writable |
+|---|---|---|---|---|---|---|
+| First node | 104 | 3.2 / 3.2 / 3.3 | 4.2 / 4.2 / 4.2 | 4.3 / 4.4 / 4.4 | 4.6 / 4.8 / 5.3 | 4.6 / 5.3 |
+| Another, 30 s later | 53 | 3.3 / 3.3 / 3.3 | 3.9 / 3.9 / 3.9 | 4.0 / 4.1 / 4.1 | 4.4 / 4.7 / 5.1 | 4.4 / 5.1 |
+| A region | 1,328 | 10.1 / 10.2 / 10.2 | 10.4 / 10.5 / 10.5 | 10.4 / 10.5 / 11.3 | 11.2 / 11.3 / 12.1 | 11.2 / 12.1 |
+| A node during the outage | 106, of which 38 had a mirror's copy | 3.7 / 3.7 / 3.7 | 3.9 / 4.1 / 4.2 | 4.2 / 5.2 / 5.5 | 4.8 / 5.7 / 5.8 | 23.5 / **23.8** |
+
+The clients counted 7 and 7 unwritable volumes in the sixth and seventh second after the two nodes' losses, and 14 in the fifteenth after the region's. Handovers keep that count between 0 and about 60. No healthy node was called down. Two nodes were `disk_slow` for 5 and 8 s between the prefill and the first load, with probes of 6 to 8 ms.
+
+The earlier 8.8 s did not recur. No change is known to have fixed it, so it stays open, and `TestOverloadedMirrorTakesOverInTime` shows it with slower commits.
+
+The failback took 89 s, with 1,265 of 1,328 volumes after 60 s. The equal shares thus shortened its tail, from over 150 volumes after 60 s to 63, on other machines. They did not meet the target.
+
+The bursts were carried to 73.8% and 77.3%, against 77 to 82% on earlier sets of machines. One run on each set cannot show whether the fixes since then cost throughput. On one machine they [did not](#the-cost-on-one-machine).
+
+The mean of the first 90% of the storage machines.
+
+| Seconds | Half / 90% / last done, s | Blocks/s | Groups | Fill, % | CPU, %: node; other; stolen; idle | Node µs a block | Sent, MB/s | Disk: busy, %; requests/s | Store's commit; mirror, ms | Waiting writes | They wait for |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 to 80 | 80 / 80 / 82 | 6340 | 84 | 70 | 27; 35; 7; 31 | 172 | 89 | 44; 5914 | 2.3; 7.5 | 40 | mirror 42%, disk_commit 15%, remote_confirmation 12%, loss_window 10%, commit_queue 7%, event_loop 4% |
+| 80 to 140 | 74 / 103 / 121 | 13927 | 79 | 69 | 36; 36; 11; 18 | 103 | 193 | 55; 13036 | 8.9; 82.7 | 1312 | loss_window 37%, mirror 20%, admission 19%, standby_pace 13%, event_loop 3%, mirror_window 2% |
+| 140 to 150 | 8 / 9 / 10 | 8484 | 86 | 69 | 32; 35; 9; 24 | 150 | 134 | 50; 11021 | 3.9; 21.3 | 314 | mirror 31%, loss_window 22%, admission 21%, standby_pace 7%, event_loop 6%, disk_commit 4% |
+
+The last machines of the burst.
+
+| Seconds | Node | Done, s | Blocks/s | Groups | Fill, % | CPU, %: node; other; stolen; idle | Node µs a block | Sent, MB/s | Disk: busy, %; requests/s | Store's commit; mirror, ms | Waiting writes | They wait for |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 80 to 140 | north-1 (hot volume) | 121 | 18539 | 121 | 71 | 39; 38; 5; 18 | 83 | 204 | 51; 13710 | 14.7; 109.9 | 2472 | loss_window 42%, admission 25%, standby_pace 14%, mirror 11%, mirror_window 2%, event_loop 2% |
+| 80 to 140 | west-16 | 119 | 15652 | 142 | 73 | 38; 36; 6; 20 | 97 | 180 | 68; 13490 | 30.1; 103.3 | 3688 | admission 46%, loss_window 19%, commit_room 13%, mirror 8%, standby_pace 7%, store_space 3% |
+| 80 to 140 | west-4 | 117 | 17617 | 147 | 72 | 39; 37; 7; 17 | 88 | 198 | 50; 14016 | 18.6; 128.8 | 3814 | admission 63%, loss_window 15%, standby_pace 9%, mirror 9%, event_loop 3%, mirror_window 1% |
+| 80 to 140 | north-12 (hot volume) | 114 | 18268 | 102 | 69 | 39; 38; 7; 16 | 84 | 219 | 49; 13462 | 14.4; 109.0 | 1852 | loss_window 43%, standby_pace 18%, admission 17%, mirror 14%, event_loop 4%, mirror_window 1% |
+| 80 to 140 | north-7 (hot volume) | 103 | 19253 | 95 | 67 | 39; 37; 8; 15 | 81 | 162 | 53; 12868 | 8.7; 87.7 | 1407 | loss_window 48%, mirror 23%, standby_pace 14%, admission 8%, event_loop 3%, follower_space 1% |
+
 ## What stands in the way
 
 | Target | Result | What stands in the way |
 |---|---|---|
-| A node within 6 s | 5.5 and 8.8 s | The fetch of a mirror that is short of CPU time |
-| The same during an outage | 5.2 s with a mirror's copy | Two regions of the documented size cannot hold three copies |
-| A region within 15 s | 14.5 s | |
-| A failback within 60 s | 96 s | Whole copies for the next mirrors, on the slowest node |
+| A node within 6 s | 5.1 and 5.3 s; once 8.8 s | The fetch of a mirror that is short of CPU time |
+| The same during an outage | 5.8 s with a mirror's copy | Two regions of the documented size cannot hold three copies |
+| A region within 15 s | 12.1 s | |
+| A failback within 60 s | 89 s | Whole copies for the next mirrors, as the quarter showed |
 
-The prefill alone evicted 148 mirrors' copies on the whole fleet. All but two had returned when the load began.
+The prefill alone evicted 148 mirrors' copies at 2dd64024. All but two had returned when the load began.
 
 ## The cost on one machine
 Three alternating runs of `scripts/benchmark mix` on 32 cores, on tmpfs. 374a6802 has the fixes for copies, recovery and the loss window. The machine had up to 8% of its time stolen, and no difference exceeds the spread.
@@ -106,3 +143,12 @@ Three alternating runs of `scripts/benchmark mix` on 32 cores, on tmpfs. 374a680
 | Commit p99 then, ms | 354, 334, 319 | 305, 283, 420 |
 | Saturated, thousands of blocks/s | 171, 148, 178 | 184, 169, 209 |
 | Server CPU a block then, µs | 95, 108, 94 | 93, 93, 81 |
+
+Three more alternating runs compared 749ae683, which has most of the later fixes. Two of its runs at 100,000 blocks/s had 16 to 19% of their time stolen, and the others at most 7%.
+
+| | 77829a80 | 749ae683 |
+|---|---|---|
+| Commit p50 at 100,000 blocks/s, ms | 2.2, 2.1, 2.0 | 2.0, 7.7, 5.2 |
+| Commit p99 then, ms | 328, 336, 342 | 272, 365, 463 |
+| Saturated, thousands of blocks/s | 186, 181, 200 | 217, 202, 189 |
+| Server CPU a block then, µs | 90, 85, 82 | 78, 76, 79 |

@@ -38,3 +38,5 @@ Also `TestKernelDeviceSurvivesKillDuringResize`, `TestChangeOfSizeWaitsOnlyForWi
 **In Kubernetes.** An independent test killed the server during the drain, under containerd 1.6.20. The child stayed in the container's cgroup, so the runtime started no successor, and every volume of the node stopped.
 Each child now moves to the cgroup that `EPOCHVOL_CHILD_CGROUP` names, before its system call. The manifest names the node's root, which only cgroup v2 has at that path.
 With that, the script that showed the bug passed on a real kubelet in one run: another pod committed again 19 s after the kill. It failed without the variable. `TestChildLeavesItsControlGroupFirst` covers the child and the manifest.
+
+The first version set a field of a request's wait outside the connection's mutex. The race detector found that in `TestLateRequestIsChargedOnce`, and `beginWait` now sets it.
