@@ -38,7 +38,7 @@ The worst simulated lag after a kill, in seconds, with one seed. Both links carr
 
 The rates near the threshold are the hardest, since the verdict comes late there. With four seeds, 450 to 750 KB/s and a kill, a pause or a power loss, the worst lag was 4.75 s.
 
-Within the documented bounds, all but one of the sweep's cases hold with one seed. [That one](bugs/restart-of-both-nodes-during-bursts.md) has no duplicate.
+Within the documented bounds, all but one of the sweep's cases held with one seed. [That one](bugs/restart-of-both-nodes-during-bursts.md) had another cause, and is fixed.
 On real processes, the independent test's load lost nothing with only the home region, only the other two, or all but the witness's region upgraded from 77829a80.
 
 ## Not covered

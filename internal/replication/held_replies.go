@@ -28,8 +28,11 @@ func (o *owner) findFirstHeldSequence(now time.Duration, isWaiting func(*logEntr
 	case o.countBytesBetween(next-1, o.appended) <= flow.MinWindowBytes:
 		return 0
 	}
-	// The mirror receives a burst before the owner has tried to answer it.
+	// The mirror and the store receive a burst before the owner has tried to answer it.
 	s := o.findAdmittingStream()
+	if s != nil && s.peer.sender.flow.IsBudgetContended(s.share, now) {
+		return next // The bursts of many groups can each fit in the same part of the budget.
+	}
 	if s.hasBudgetFor(o.appended, now) {
 		return 0
 	}
@@ -114,7 +117,8 @@ func (e *Engine) applyHeldReplies(l *link, list *wire.TailList) {
 }
 
 // mustYieldToTailFetch reports whether the stream's next record is inherited, while a node of the follower's
-// region is still fetching answered records. A stream that duplicates another also yields to the other groups' streams.
+// region is still fetching answered records. A stream that duplicates another also yields to the other groups' streams,
+// and to its recipient's fetch while that is timely, since both links can share a bottleneck.
 func (s *stream) mustYieldToTailFetch(now time.Duration) bool {
 	o := s.owner
 	if s.position >= o.fork || now-o.inheritedLog.epochStartTime >= LossWindow {
@@ -122,6 +126,9 @@ func (s *stream) mustYieldToTailFetch(now time.Duration) bool {
 	}
 	recipient := o.findInheritedLogRecipient(now)
 	isDuplicate := recipient != nil && recipient != s && recipient.peer.record.GetRegion() != s.peer.record.GetRegion()
+	if isDuplicate && o.isTailFetchTimely(recipient, now) {
+		return true
+	}
 	for _, p := range o.engine.peerList {
 		isBusy := p.sender.isFetchingTail || isDuplicate && o.engine.tickCount < p.sender.inheritedLogEndTickCount
 		if isBusy && p.record.GetRegion() == s.peer.record.GetRegion() && p.isReachable(now) {

@@ -63,9 +63,15 @@ func (e *Engine) measureReplicas(task *eventloop.Task, records []*wire.GroupReco
 }
 
 // isSilentOwnerLogArriving reports whether a suspected owner's kernel is still sending the log to this remote follower.
+// Its last packets can queue behind other sessions, and a follower that still lacks a tail waits longer for them.
 func (g *group) isSilentOwnerLogArriving() bool {
+	return g.followsSilentRemoteOwner() &&
+		(g.hasReceivedLogWithin(logIdleTimeout) || g.engine.transfers.IsFetchingPrimaryTail() && g.hasReceivedLogWithin(maxSealDelay))
+}
+
+func (g *group) followsSilentRemoteOwner() bool {
 	e := g.engine
-	return g.isRemoteFollower() && e.peers[g.metadata.Record.Owner.Node].isSuspected(e.getTime()) && (tailReceiver{g}).IsLogArriving()
+	return g.isRemoteFollower() && e.peers[g.metadata.Record.Owner.Node].isSuspected(e.getTime())
 }
 
 // sealAndDescribeGroups seals each record's epoch and describes the replicas, in one step of the loop.
@@ -108,7 +114,7 @@ func (g *group) sealEpoch() {
 	g.metadata.SealedEpoch = record.Epoch
 	g.metadata.SealedEnd = uint64(g.end)
 	bufferedRecords := g.transfer.TakeTailBuffer()
-	if g.isSilentOwnerLogArriving() {
+	if g.followsSilentRemoteOwner() {
 		e.closeLink(e.peers[record.Owner.Node].accepted[LaneLog]) // A paused owner's kernel would keep sending what the seal discards.
 	}
 	g.keepInterruptedRecord()

@@ -49,6 +49,7 @@ func (e *Engine) acceptTailOffer(l *link, offer *wire.TailList) {
 			if tail.End == uint64(end) && !g.transfer.HasTailFetchFailed() {
 				reply.FetchingGroupIds = append(reply.FetchingGroupIds, tail.GroupId)
 			}
+			tail.IsDuplicate = tail.IsDuplicate || g.isSupersededByOwner(l, tail)
 			g.transfer.StartTailFetch(l.peer.name, tail, tailReceiver{g})
 		}
 	}
@@ -56,6 +57,14 @@ func (e *Engine) acceptTailOffer(l *link, offer *wire.TailList) {
 		message := &wire.PeerMessage{Kind: &wire.PeerMessage_TailReply{TailReply: reply}}
 		e.callWhenDurable(func() { l.sendMessage(message, nil) })
 	}
+}
+
+// isSupersededByOwner reports whether tail is a mirror's without a report, while the owner's node offers its tails too.
+// That node knows the recipient of each, so its own offer makes the fetch primary if this follower is that recipient.
+func (g *group) isSupersededByOwner(l *link, tail *wire.GroupTail) bool {
+	owner := g.engine.peers[g.metadata.Record.GetOwner().GetNode()]
+	return tail.HeldDelayNanoseconds == 0 && owner != nil && owner != l.peer && owner.tailOfferLink != nil &&
+		!owner.tailOfferLink.isClosed && g.engine.getTime()-owner.tailOfferTime < tailOfferInterval+tailReplyTimeout
 }
 
 // notePrimaryTailFetch takes the field is_fetching_primary_tail of a lease message from p.
@@ -88,9 +97,11 @@ func (r tailReceiver) GetValidEnd(tail *wire.GroupTail) store.Sequence {
 	return r.transfer.LimitToInheritedLog(store.Epoch(tail.Epoch), store.Sequence(tail.End))
 }
 
-func (r tailReceiver) IsLogArriving() bool {
-	receiver := r.inbound.receiver
-	return r.inbound.isFlowing && !receiver.link.isClosed && receiver.link.session.HasReceivedWithin(logIdleTimeout)
+func (r tailReceiver) IsLogArriving() bool { return r.hasReceivedLogWithin(logIdleTimeout) }
+
+func (g *group) hasReceivedLogWithin(duration time.Duration) bool {
+	receiver := g.inbound.receiver
+	return g.inbound.isFlowing && !receiver.link.isClosed && receiver.link.session.HasReceivedWithin(duration)
 }
 
 func (r tailReceiver) CopyRecordPrefix(epoch store.Epoch, sequence store.Sequence) []byte {

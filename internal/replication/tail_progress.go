@@ -74,11 +74,23 @@ func (o *tailOffer) isRecipientLate(now time.Duration) bool {
 	if progress.startTime == 0 {
 		return now >= r.firstReplyDeadline+tailOfferInterval
 	}
-	deadline, sampleTime := cmp.Or(o.deadline, r.firstOfferTime+maxDuplicateDelay), progress.reportTime-progress.startTime
+	return progress.missesDeadline(cmp.Or(o.deadline, r.firstOfferTime+maxDuplicateDelay))
+}
+
+// missesDeadline requires a startTime. It is false until the sample spans minTailSampleTime.
+func (p *regionTailProgress) missesDeadline(deadline time.Duration) bool {
+	sampleTime := p.reportTime - p.startTime
 	if sampleTime < minTailSampleTime {
 		return false
 	}
 	// Another follower's last report can be a tick old.
-	bytesPerSecond := float64(progress.deliveredBytes+tailSampleErrorBytes) / (sampleTime - tickInterval).Seconds()
-	return bytesPerSecond*(deadline-progress.reportTime).Seconds() < float64(progress.remainingBytes)
+	bytesPerSecond := float64(p.deliveredBytes+tailSampleErrorBytes) / (sampleTime - tickInterval).Seconds()
+	return bytesPerSecond*(deadline-p.reportTime).Seconds() < float64(p.remainingBytes)
+}
+
+// isTailFetchTimely reports whether the region of recipient is fetching tails, and will have them within the group's loss window.
+func (o *owner) isTailFetchTimely(recipient *stream, now time.Duration) bool {
+	progress := o.engine.tailProgress[recipient.peer.record.GetRegion()]
+	return progress != nil && progress.startTime != 0 && progress.remainingBytes > 0 && now-progress.reportTime < tailReplyTimeout &&
+		!progress.missesDeadline(now-o.getLag(now)+LossWindow)
 }

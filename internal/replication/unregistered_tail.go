@@ -61,7 +61,15 @@ func (e *Engine) acceptUnregisteredSession(session Session, hello *wire.Hello) b
 	l := &link{session: session, peer: p, lane: LaneBulk, incarnation: hello.Incarnation, isSourceUnregistered: true}
 	e.closeLink(p.accepted[LaneBulk])
 	p.accepted[LaneBulk], e.sessions[session] = l, l
-	e.sendUnregisteredOffer(l)
+	// The follower connects to the owner's node at the same time, and that node's report must arrive first.
+	e.sendUnregisteredOffer(l, (*tailOffer).lacksOwnersReport)
+	if slices.ContainsFunc(e.tailOffers, (*tailOffer).lacksOwnersReport) {
+		e.scheduler.PostAfter(tickInterval, func() {
+			if e.HasUnregisteredTails() && !l.isClosed {
+				e.sendUnregisteredOffer(l, nil)
+			}
+		})
+	}
 	return true
 }
 
@@ -84,19 +92,24 @@ func (e *Engine) verifyUnregisteredSessions(nodes []*wire.NodeRecord) {
 	}
 }
 
-func (e *Engine) sendUnregisteredOffer(l *link) {
+// lacksOwnersReport reports whether the offer is a mirror's that knows neither the held records nor the recipient.
+func (o *tailOffer) lacksOwnersReport() bool {
+	return o.heldReport == nil && o.group.metadata.Record.GetOwner().GetNode() != o.group.engine.options.NodeName
+}
+
+// sendUnregisteredOffer accepts a nil isOmitted.
+func (e *Engine) sendUnregisteredOffer(l *link, isOmitted func(*tailOffer) bool) {
 	list := &wire.TailList{}
 	for _, offer := range e.tailOffers {
-		if !offer.isOfferedTo(l.peer.name) {
+		if !offer.isOfferedTo(l.peer.name) || isOmitted != nil && isOmitted(offer) {
 			continue
 		}
 		if tail := offer.encodeTailFor(l.peer.name, grantReceipt{}, e.getTime()); tail != nil {
 			list.Tails = append(list.Tails, tail)
 		}
 	}
-	if len(list.Tails) > 0 {
-		l.sendMessage(&wire.PeerMessage{Kind: &wire.PeerMessage_TailOffer{TailOffer: list}}, nil)
-	}
+	// An empty list tells the follower that others get this node's tails first (isSupersededByOwner).
+	l.sendMessage(&wire.PeerMessage{Kind: &wire.PeerMessage_TailOffer{TailOffer: list}}, nil)
 }
 
 // repeatUnregisteredOffers restarts the fetches that have failed, and duplicates the late ones.
@@ -113,7 +126,7 @@ func (e *Engine) repeatUnregisteredOffers() {
 	}
 	for _, p := range e.peerList {
 		if l := p.accepted[LaneBulk]; l != nil {
-			e.sendUnregisteredOffer(l)
+			e.sendUnregisteredOffer(l, nil)
 		}
 	}
 }

@@ -5762,6 +5762,20 @@
     - file: internal/replication/transfer/duplicate_tails.go
       old: "remainingBytes += remainingBytes / 2"
       new: "remainingBytes += 0"
+- name: contended-bursts-count-as-answered
+  rule: A burst counts as held while the bursts of other groups contend for the budget
+  test: TestLossWindowHoldsThroughARestartWhileBurstsAwaitTheMirror
+  edits:
+    - file: internal/replication/held_replies.go
+      old: "s != nil && s.peer.sender.flow.IsBudgetContended("
+      new: "false && s.peer.sender.flow.IsBudgetContended("
+- name: new-owner-duplicates-a-timely-tail
+  rule: A new owner sends no inherited log to the other region while its recipient's fetch is timely
+  test: TestLossWindowHoldsThroughARestartOnASharedUplink
+  edits:
+    - file: internal/replication/held_replies.go
+      old: "isDuplicate && o.isTailFetchTimely("
+      new: "false && o.isTailFetchTimely("
 - name: reply-limit-not-stored
   rule: A restarted owner knows which replies it has held back
   test: TestLossWindowHoldsThroughEachInterruptionWithoutAMirrorsReport
@@ -6052,8 +6066,8 @@
   test: TestFollowerFetchesNoTailWhileASilentOwnersStripesDeliverIt
   edits:
     - file: internal/replication/tail_acceptance.go
-      old: "receiver.link.session.HasReceivedWithin(logIdleTimeout)"
-      new: "r.engine.getTime()-receiver.lastBatchTime < logIdleTimeout"
+      old: "receiver.link.session.HasReceivedWithin(duration)"
+      new: "g.engine.getTime()-receiver.lastBatchTime < duration"
 - name: seal-discards-arriving-log
   rule: A seal waits while a silent owner's log is arriving
   test: TestFollowerFetchesNoTailWhileASilentOwnersStripesDeliverIt

@@ -12,23 +12,6 @@ import (
 	"github.com/epochvol/epochvol/test/knownissue"
 )
 
-// Few seeds exceed the window, and any new message changes which ones. The test therefore ends at the first that does.
-func TestLossWindowHoldsThroughARestartOfBothNodesDuringBursts(t *testing.T) {
-	t.Parallel()
-	const maxSeedCount = 200
-	load := slowLinkLoads["bursts beside a busy volume"]
-	var err error
-	for seed := uint64(0); seed < maxSeedCount && err == nil; seed++ {
-		err = runScenarioSeed(seed, "async", 2, time.Minute, func(c *scenario) {
-			connections := load.prepareVolumes(c)
-			load.start(c, connections)
-			c.scheduleEvent(0, func() { unreportedRestarts["restart of both nodes"].interruptOwner(c) })
-			c.requireLagWithinLossWindow(t, connections)
-		})
-	}
-	knownissue.ExpectFailure(t, "A write can exceed the loss window if its owner and mirror restart during bursts", err, `worstLag=[5-7]\.`)
-}
-
 func TestMirrorTakesOverJustAfterSwitchover(t *testing.T) {
 	runScenario(t, 2, defaultRegionTimeout, func(c *scenario) {
 		c.callFaultPercent, c.backfillRate = 0, 128<<10

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -72,5 +73,47 @@ func TestLossWindowHoldsThroughEachInterruptionWithoutAMirrorsReport(t *testing.
 				})
 			}
 		}
+	}
+}
+
+// Each burst alone fits in the budget, and none has been answered, since the mirror has not received it.
+func TestLossWindowHoldsThroughARestartWhileBurstsAwaitTheMirror(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		connections := c.prepareMirroredLinks(fastLinkBytesPerSecond, 25)
+		c.startClosedLoop(connections[0], 64, warmUpTime)
+		c.task.SleepFor(warmUpTime)
+		c.markRegionImpaired(east, 3*lossWindow) // requireLagWithinLossWindow replaces the check of each write.
+		c.reduceBandwidthToASixteenth()
+		c.loseMessagesToMirrors(func(from *endpoint) bool { return from.lane == replication.LaneLog })
+		for _, writing := range connections[1:] {
+			c.startClosedLoop(writing, 6, time.Millisecond)
+		}
+		c.task.SleepFor(20 * time.Millisecond)
+		unreportedRestarts["restart of both nodes"].interruptOwner(c)
+		c.network.isSessionBlocked = nil
+		c.requireLagWithinLossWindow(t, connections)
+	})
+}
+
+// Without a limit for contended bursts, about one seed in 14 exceeds the window.
+func TestLossWindowHoldsThroughARestartOfBothNodesDuringBursts(t *testing.T) {
+	t.Parallel()
+	seedCount := 2 * getScenarioSeedCount()
+	if *runsAllInterruptions {
+		seedCount = 72
+	}
+	load := slowLinkLoads["bursts beside a busy volume"]
+	for seed := range seedCount {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			if err := runScenarioSeed(seed, "async", 2, time.Minute, func(c *scenario) {
+				connections := load.prepareVolumes(c)
+				load.start(c, connections)
+				c.scheduleEvent(0, func() { unreportedRestarts["restart of both nodes"].interruptOwner(c) })
+				c.requireLagWithinLossWindow(t, connections)
+			}); err != nil {
+				t.Fatal(err)
+			}
+		})
 	}
 }

@@ -90,8 +90,15 @@ func TestTimelyStandbyKeepsASharedUplinkThroughEachInterruption(t *testing.T) {
 	}
 }
 
-// The new owner's stream to the witness duplicates what the standby is still fetching.
+// The new owner's stream to the witness would duplicate what the standby is still fetching.
 func TestLossWindowHoldsThroughARestartOnASharedUplink(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		c.requireLagWithinLossWindow(t, c.interruptOnSharedUplink(slowLinkLoads["one volume"], "restart", 500*time.Millisecond))
+	})
+}
+
+// The owner's hedge sends the log to the witness too, ahead of answered writes that the standby has yet to get.
+func TestLossWindowHoldsThroughBurstsOnASharedUplink(t *testing.T) {
 	t.Parallel()
 	var worstLag time.Duration
 	t.Cleanup(func() {
@@ -99,14 +106,16 @@ func TestLossWindowHoldsThroughARestartOnASharedUplink(t *testing.T) {
 		if worstLag > lossWindow {
 			err = fmt.Errorf("a write was in one region for %s, expected at most %s", worstLag, lossWindow)
 		}
-		knownissue.ExpectFailure(t, "A write can exceed the loss window if its owner fails behind a slow shared uplink", err,
-			`a write was in one region for [5-7]\.`)
+		knownissue.ExpectFailure(t, "A write can exceed the loss window behind a slow shared uplink", err,
+			`a write was in one region for [5-9]\.`)
 	})
-	t.Run("one volume", func(t *testing.T) {
+	t.Run("twelve bursts", func(t *testing.T) {
 		runScenario(t, 2, time.Minute, func(c *scenario) {
-			connections := c.interruptOnSharedUplink(slowLinkLoads["one volume"], "restart", 500*time.Millisecond)
+			connections := c.interruptOnSharedUplink(slowLinkLoads["bursts beside a busy volume"], "none", 0)
 			c.markRegionImpaired(east, 3*lossWindow) // This test reports the lag itself.
-			worstLag = max(worstLag, c.measureWorstLag(connections, 2*lossWindow))
+			lag := c.measureWorstLag(connections, 2*lossWindow)
+			t.Logf("worstLag=%s", lag)
+			worstLag = max(worstLag, lag)
 			c.network.wanBytesPerSecond = 0
 		})
 	})

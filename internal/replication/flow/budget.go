@@ -88,6 +88,16 @@ func (l *Link) IsAwaitingRoom(write Write, now time.Duration) bool {
 	return !l.CanAcknowledge(write, now) && write.ExposedBytes <= budgetBytes
 }
 
+// IsBudgetContended reports whether other groups have writes that await the budget, and it cannot take the
+// whole unconfirmed log. share is that of the caller's group, whose writes may then wait although they fit now.
+func (l *Link) IsBudgetContended(share Share, now time.Duration) bool {
+	isContended := func(a *account) bool {
+		otherBytes := subtractSaturating(a.load.UnconfirmedBytes+share.ExposedBytes, a.load.ExposedBytes+share.UnconfirmedBytes)
+		return otherBytes > MinWindowBytes && a.load.UnconfirmedBytes > l.getBudgetBytes(a, heaviestWrite, now)
+	}
+	return isContended(&l.account) || isContended(&l.region.account)
+}
+
 // GetUnconfirmedLimitBytes returns the limit of CanAssignSequence.
 func (l *Link) GetUnconfirmedLimitBytes() uint64 {
 	return max(uint64(l.bytesPerSecond*unconfirmedLogTime.Seconds()), MinBudgetBytes) + l.getLatencyBytes()
