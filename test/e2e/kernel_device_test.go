@@ -241,7 +241,7 @@ func TestKernelDeviceSurvivesKillDuringResize(t *testing.T) {
 			do if `+getSizeCheck()+`; then exit 0; fi; sleep 0.1; done
 			epochvol attachment disconnect db >/dev/console; systemctl kill --signal KILL epochvol-attach; echo killed`) != ""
 	}
-	h.waitForSuccess("[ ! -e /proc/" + processID + " ]")
+	h.RunScript(fmt.Sprintf("timeout 20 sh -c 'while [ -e /proc/%s ]; do sleep 0.2; done'", processID))
 	c.runCommand("volume", "update", "db", "--max-iops", "1000")
 	h.waitForSuccess(getSizeCheck())
 	h.waitForSuccess("touch /run/stop /run/ended; [ $(wc -l </run/ended) = 16 ]")
@@ -297,7 +297,7 @@ func TestKernelDeviceHostCanBeKilledAfterStalledRemoval(t *testing.T) {
 	knownissue.ExpectFailure(t, "An unused device counts as open while its owner is silent", err, "in use")
 	processID := h.RunScript("systemctl show --value -p MainPID epochvol-attach")
 	h.RunScript("kill -KILL " + processID)
-	h.waitForSuccess("[ ! -e /proc/" + processID + " ]")
+	h.RunScript(fmt.Sprintf("timeout 20 sh -c 'while [ -e /proc/%s ]; do sleep 0.2; done'", processID))
 }
 
 func TestKernelDeviceIsProtectedWhileMounted(t *testing.T) {
