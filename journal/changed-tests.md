@@ -630,14 +630,18 @@ A model that wrote none of the changes compared every changed or deleted test, m
 | `TestVolumeSurvivesOwnerCrashAfterDelayedMirror` | The idle volume whose owner crashes 2 s after the verdict, and the injected faults of calls | That case is `TestIdleVolumeSurvivesOwnerCrashJustAfterVerdictOfDelayedMirror` |
 | `TestDrillRefusesEmptyStandbyWhileOwnerIsSilent` | The refusal, since the drill now opens on the witness | `TestDrillRefusesEmptyStandbyWhileOwnerAndWitnessAreSilent` requires it |
 | `TestDrillRefusesStandbyThatHasReceivedNothing` | It accepted a refusal or a drill at both delays | After 10 s it requires the drill. At once, the result depends on the seed |
+| `TestKernelDeviceSurvivesKillDuringResize` | The killed process had 5 minutes for its exit instead of 20 s | The 20 s are back, and it passes |
 | `TestDeviceServerHasItsOwnPod` | It accepted a Deployment | It requires a DaemonSet |
 
 | Accepted change | Reason |
 |---|---|
-| Seven expected failures became assertions | Each keeps its fault, and its limit or a lower one |
+| Nine expected failures became assertions | Each keeps its fault, and its limit or a lower one |
 | The tests of a host's journal lose a write in every run | Stricter: a skip is gone |
-| `TestKernelDeviceSurvivesKillDuringResize` looks for the freeze in the root cgroup | The child runs there now. The kill still waits for the freeze |
+| `TestKernelDeviceSurvivesKillDuringResize` looks for the freeze in the root cgroup | The child runs there now. The kill still waits for the freeze. The test repeats a resize whose freeze it has missed, and fails after four |
 | 7678f7c4 admits any number of children before the one that sends the reply | A repeated drain starts more of them. The instant of the kill and the assertions are unchanged |
+| `TestLossWindowHoldsThroughARestartOfBothNodesDuringBursts` runs 8 seeds, where the expected failure searched 200 | They include seed 0, which failed. `-all-interruptions` runs 72, and a directed test covers the main cause |
+| The expected failure of a shared uplink has bursts instead of a restart, and accepts up to 10 s | The restart is now an assertion, and the row gives the new figure |
+| The fixture `newLaggingOwner` has a confirmed fork | So has every owner with an acknowledged write. No assertion changed |
 | The fake kernel withholds a read instead of a trim, and `TestOnlyOneSmallReadIsWithheld` replaces the test of flushes | No flush is withheld any more. The test of the wait also detects a repeated reply |
 | The simulation's `editResponse` and `editGrant` | They are unset by default, and the model inspects a response before its edit. They only remove fields, and so cannot show another difference of 77829a80 |
 | `TestRunningOwnerWaitsForAFollowerAfterUnfencedRebuild` has a node that ignores the fence | The assertions are the same. The fenced case is served, and `rebuild_fence_test.go` checks that no missed epoch serves. Its mutation replaces that of a forced rebuild, whose test remains |
@@ -657,3 +661,5 @@ Eight mutations that name these tests or the three earlier survivors were run ag
 | A rebuild beside nodes of 77829a80, and an incident during an election, were only caveats of the manual | Each is a bug with a test. The first shows a stale read |
 | A takeover after a switchover, new data without a controller, a host's unreadable certificate and the cancelled drain of a down node were only in the journal | Each is a bug with a test |
 | Two bugs had no test | Both have one. The restart during bursts was worse than listed: up to 6.04 s instead of 5.3 s |
+
+The review ends at 00934876.
