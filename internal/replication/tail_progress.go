@@ -18,6 +18,8 @@ const (
 	tailSampleErrorBytes = 64 << 10
 	// A region's measurement ends once it has sent no report for tailProgressLifetime.
 	tailProgressLifetime = time.Second
+	// A new owner requires inheritedLogMargin, since its stream to the witness repeats what the recipient has fetched.
+	inheritedLogMargin = 500 * time.Millisecond
 )
 
 // regionTailProgress is what the followers of one region have reported of their primary tails.
@@ -92,5 +94,5 @@ func (p *regionTailProgress) missesDeadline(deadline time.Duration) bool {
 func (o *owner) isTailFetchTimely(recipient *stream, now time.Duration) bool {
 	progress := o.engine.tailProgress[recipient.peer.record.GetRegion()]
 	return progress != nil && progress.startTime != 0 && progress.remainingBytes > 0 && now-progress.reportTime < tailReplyTimeout &&
-		!progress.missesDeadline(now-o.getLag(now)+LossWindow)
+		!progress.missesDeadline(now-o.getLag(now)+LossWindow-inheritedLogMargin)
 }

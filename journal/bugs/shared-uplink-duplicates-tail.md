@@ -30,6 +30,8 @@ A pause 0.5 s after the fall depends on the order of the last packets. These are
 | And the longer wait | 2 | 7.8 s |
 | And each seal closes the session | 1 | 8.2 s |
 
+The first fix costs slack on separate links. With twelve volumes, a restart and a standby at 550 to 650 KB/s, the worst of 12 runs rose from 3.94 to 4.94 s. The fetch must therefore end 0.5 s before the deadline, which gives 4.48 s.
+
 **Failed attempt.** A longer wait on every follower kept the witness's session open for longer, and failed another seed.
 
 **Left to try.** A hedge could start with a small window, and grow only while the standby's rate does not fall. At the hedge, the owner cannot tell a shared bottleneck from a standby's dead link, and in that case the witness needs the whole window at once. No such hedge was built.
