@@ -152,3 +152,14 @@ Three more alternating runs compared 749ae683, which has most of the later fixes
 | Commit p99 then, ms | 328, 336, 342 | 272, 365, 463 |
 | Saturated, thousands of blocks/s | 186, 181, 200 | 217, 202, 189 |
 | Server CPU a block then, µs | 90, 85, 82 | 78, 76, 79 |
+
+The same comparison at e32d651e, which also changes the admission of bursts, had up to 10% stolen:
+
+| | 77829a80 | e32d651e |
+|---|---|---|
+| Commit p50 at 100,000 blocks/s, ms | 2.0, 2.1, 2.1 | 2.4, 1.9, 2.3 |
+| Commit p99 then, ms | 391, 344, 330 | 336, 358, 299 |
+| Writes that wait for another region then, % | 4.1, 4.2, 3.8 | 4.4, 4.9, 4.1 |
+| Server CPU a block then, µs | 104, 106, 102 | 103, 94, 106 |
+| Saturated, thousands of blocks/s | 189, 196, 209 | 186, 212, 209 |
+| Server CPU a block then, µs | 84, 82, 82 | 79, 78, 77 |

@@ -104,7 +104,7 @@ Stored zeros and the first reservation fail the requirement that QEMU's zeroing 
 
 ### A full attempt
 
-The last design was then built in full, with store and cluster format 5. It passed its scenarios, random faults and a rolling upgrade from 77829a80. It is not part of the product, because of the cost and the cases below.
+The last design was then built in full, with store and cluster format 5. It passed its scenarios, random faults and a rolling upgrade from 77829a80. It is not part of the product, because of the cost and the cases below. Its code is commit 42a1b162, which the history keeps.
 
 | Part | Without it |
 |---|---|
