@@ -41,6 +41,14 @@ type Usage struct {
 	RebuiltStandbyBytes uint64
 	// KeptRebuiltBytes is the rebuilt standbys that the node may not evict.
 	KeptRebuiltBytes uint64
+	// ProvisionedBytes is the blocks that owners and standbys have reserved, and not written. OwnerBytes and
+	// StandbyBytes include them. ExcessProvisionedBytes is the part that the evictable copies do not cover.
+	ProvisionedBytes, ExcessProvisionedBytes uint64
+}
+
+// mustSpareProvisionedSpace is false for the copies that writes evict, and for what a recovery or the loss window needs.
+func mustSpareProvisionedSpace(class Class) bool {
+	return class == ClassRemoteCopy || class == ClassWitness || class == ClassStandby
 }
 
 // GetWitnessOverwriteBytes returns what the overwrites of groups without a reachable standby may add
@@ -48,7 +56,7 @@ type Usage struct {
 // standbys were planned in its space. It takes the space of the node's growth instead.
 func (u Usage) GetWitnessOverwriteBytes() uint64 {
 	limitBytes := min(u.GetLimitBytes(ClassWitness)+u.KeptRebuiltBytes, OwnerLimit.GetBytes(u.UsableBytes))
-	return limitBytes - min(limitBytes, u.LiveBytes)
+	return limitBytes - min(limitBytes, u.LiveBytes+u.ExcessProvisionedBytes)
 }
 
 // GetLimitBytes returns the live bytes of the whole store at which class may add no more.
@@ -99,7 +107,11 @@ func (u Usage) getRetainedBytes(class Class) uint64 {
 	if class > ClassSecondCopy {
 		evictableBytes += u.SecondCopyBytes + u.RebuiltStandbyBytes
 	}
-	return u.LiveBytes - min(u.LiveBytes, evictableBytes)
+	retainedBytes := u.LiveBytes - min(u.LiveBytes, evictableBytes)
+	if mustSpareProvisionedSpace(class) {
+		retainedBytes += u.ProvisionedBytes
+	}
+	return retainedBytes
 }
 
 // GetFreeBytes returns what class may add to a store that holds liveBytes.

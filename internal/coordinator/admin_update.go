@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
@@ -119,9 +120,7 @@ func (c *Coordinator) updateGroupSettings(request *epochvolv1.UpdateVolumeReques
 			mirror.HoldsCopy = true
 		}
 	}
-	if err := c.setRemoteCopies(next, request.RemoteCopies); err != nil {
-		return err
-	}
+	next.RemoteCopies = cmp.Or(request.RemoteCopies, next.RemoteCopies)
 	if err := c.updateStandbyRegion(request, next); err != nil || request.HomeRegion == "" {
 		return err
 	}

@@ -141,6 +141,9 @@ func (c *Client) enqueueRequest(request *Request, origin WriteOrigin) error {
 	if request.IsFUA {
 		header.flags = flagFUA
 	}
+	if request.ForbidsHole && request.Command == CommandWriteZeroes {
+		header.flags |= flagNoHole
+	}
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

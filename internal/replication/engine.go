@@ -132,6 +132,7 @@ type Engine struct {
 	admission        admissionState
 	spaceQueue       spaceQueue
 	classSpace       classSpace
+	provisioning     provisionedSpace
 	allocator        *capacity.Allocator
 	growth           nodeGrowth
 	usage            nodeUsage

@@ -12,10 +12,11 @@ type PreparedWrite struct{ write *write }
 // write is a write, trim or write-zeroes that has no sequence yet.
 type write struct {
 	pool.Counter
-	request *blockio.Request
-	handle  *Handle
-	growth  writeGrowth
-	zeroing zeroingState
+	request      *blockio.Request
+	handle       *Handle
+	growth       writeGrowth
+	zeroing      zeroingState
+	provisioning writeProvisioning
 	// wasHeld means that the write has waited for the budget without a sequence.
 	wasHeld bool
 	// isBulkLoad is set by classifyWrite.

@@ -164,6 +164,9 @@ func newVersionEntry(group GroupID, version Version) *entry {
 	}
 	if len(version.Data) == 0 {
 		record.Kind = KindZero
+		if version.IsProvisioned {
+			record.Kind = KindProvision
+		}
 	}
 	return newCheckedEntry(group, record)
 }

@@ -39,26 +39,36 @@ func (s *Store) FindMaxVolumeID(group GroupID) (volume VolumeID) {
 	return volume
 }
 
-// FindOldestSequence returns the lowest sequence that has written one of the blocks as of the
-// sequence at, or 0 if one of them has no data, or is a version that a base needs. at is as in
-// ReadBlocks.
-func (s *Store) FindOldestSequence(group GroupID, volume VolumeID, block, blockCount uint64, at Sequence) (Sequence, error) {
+// ReplacedVersions describes what a write would replace.
+type ReplacedVersions struct {
+	// OldestSequence is the lowest sequence that has written or provisioned one of the blocks. It is 0 if one
+	// of them is a hole, or is data that a base needs. OldestDataSequence omits the provisioned blocks.
+	OldestSequence, OldestDataSequence Sequence
+	HasProvisionedBlocks               bool
+}
+
+// FindReplacedVersions describes the blocks as of the sequence at, which is as in ReadBlocks.
+func (s *Store) FindReplacedVersions(group GroupID, volume VolumeID, block, blockCount uint64, at Sequence) (ReplacedVersions, error) {
 	blocks, err := checkBlockRange(block, blockCount)
 	if err != nil {
-		return 0, err
+		return ReplacedVersions{}, err
 	}
-	nextBlock, oldest := block, maxSequence
+	dataCount, oldest := uint64(0), maxSequence
 	err = s.visitVisibleBlocks(group, volume, blocks, at, func(found visibleBlock) bool {
-		isNext := found.block == nextBlock
-		if isNext {
-			nextBlock, oldest = nextBlock+1, min(oldest, found.sequence)
-		}
-		return isNext
+		dataCount, oldest = dataCount+1, min(oldest, found.sequence)
+		return true
 	})
-	if nextBlock < blocks.End || oldest <= s.getLastBasePin(group) {
-		return 0, err
+	switch {
+	case err != nil || oldest <= s.getLastBasePin(group):
+		return ReplacedVersions{}, err
+	case dataCount == blockCount:
+		return ReplacedVersions{oldest, oldest, false}, nil
 	}
-	return oldest, err
+	provisionedCount, oldestProvisioning, err := s.countProvisionedBlocks(group, volume, blocks, at)
+	if err != nil || dataCount+provisionedCount < blockCount {
+		return ReplacedVersions{}, err
+	}
+	return ReplacedVersions{min(oldest, oldestProvisioning), oldest, true}, nil
 }
 
 // GetUsableBytes returns Usage.UsableBytes.
