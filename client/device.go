@@ -14,7 +14,7 @@ import (
 )
 
 // Request is one asynchronous operation of a Device. The caller sets Command, Offset, Length,
-// OnComplete, and optionally IsFUA or ForbidsHole. Data is a write's payload, and a read's buffer or nil.
+// OnComplete, and optionally IsFUA. Data is a write's payload, and a read's buffer or nil.
 // The results are Err, Data for a read, Extents for block status, and Epoch and Sequence for a
 // write, trim or write-zeroes. A Device ignores WriteNumber and OldestUnanswered.
 type Request = nbd.Request
@@ -22,8 +22,7 @@ type Request = nbd.Request
 // Command is the operation of a Request.
 type Command = nbd.Command
 
-// Extent is one run of a block status result: LengthBytes, and IsZero if it has no data.
-// IsProvisioned is set too if its space is reserved.
+// Extent is one run of a block status result: LengthBytes, and IsZero if it is unallocated.
 type Extent = nbd.Extent
 
 // The commands of a Request.

@@ -17,9 +17,3 @@ A node of format 1 or 2 may hold groups that were deleted without a tombstone. T
 - Raising the constant to 4 seemed harmless. The old rule would have treated that raise like the one from 2, and removed groups that an assignment omits instead of keeping them.
 
 The earlier nodes state their version only in the text of a refusal, so the controller matches that text. Those releases no longer change.
-
-## Format 5
-
-[Provisioned ranges](bugs/provisioned-ranges-get-enospc.md#no_hole) opened version 5, so the same rules now apply to 91abe14. Its records become format 4 at once, and this release refuses to start beside its processes.
-That removed about 20 branches, the reconciler's inputs `MayShareRegion` and `UnconfirmedFork`, and `has_earlier_format`. Every data migration and the hosts' forwarding version 2 remain.
-An operator who upgrades from 91abe14 directly can no longer decline the second remote copies beforehand, only remove them afterwards.

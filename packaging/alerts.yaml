@@ -20,13 +20,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} delays writes, because they exceed what replication carries."
       - alert: EpochvolStoreFilling
-        expr: (epochvol_store_live_bytes + epochvol_provisioned_bytes or epochvol_store_live_bytes) / epochvol_store_usable_bytes > 0.86
+        expr: epochvol_store_live_bytes / epochvol_store_usable_bytes > 0.86
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "The store of {{ $labels.instance }} is over 86% full."
       - alert: EpochvolStoreAlmostFull
-        expr: (epochvol_store_live_bytes + epochvol_provisioned_bytes or epochvol_store_live_bytes) / epochvol_store_usable_bytes > 0.9
+        expr: epochvol_store_live_bytes / epochvol_store_usable_bytes > 0.9
         for: 1m
         labels: {severity: critical}
         annotations:

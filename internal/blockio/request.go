@@ -76,8 +76,8 @@ var (
 // Extent is one run of a block status reply.
 type Extent struct {
 	LengthBytes uint64
-	// IsZero means that the run has no data and reads as zeros. It is a hole unless IsProvisioned is set too.
-	IsZero, IsProvisioned bool
+	// IsZero means that the run is unallocated and reads as zeros.
+	IsZero bool
 	// IsDirty replaces IsZero in a dirty bitmap. It means that the run may differ from the base.
 	IsDirty bool
 }
@@ -105,8 +105,6 @@ type Lease interface {
 type Request struct {
 	Command Command
 	IsFUA   bool
-	// ForbidsHole makes a CommandWriteZeroes reserve the space of its range (NBD_CMD_FLAG_NO_HOLE).
-	ForbidsHole bool
 	// OmitsAllocation means that the server needs only the Bitmaps of a CommandBlockStatus.
 	OmitsAllocation bool
 	// NeedsOneExtent means that the server uses only the first extent of each result.

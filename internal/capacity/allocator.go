@@ -72,11 +72,7 @@ func (a *Allocator) GetFetchableBytes(limit Percent) int64 {
 // higher class have taken their space, and until an eviction has freed it.
 func (a *Allocator) GetWritableBytes(class Class) uint64 {
 	usage := a.getUsage()
-	takenBytes := usage.LiveBytes + usage.UnappliedBytes + a.SumReservedBytes(class+1)
-	if mustSpareProvisionedSpace(class) {
-		takenBytes += usage.ExcessProvisionedBytes
-	}
-	return usage.GetFreeBytes(class, takenBytes)
+	return usage.GetFreeBytes(class, usage.LiveBytes+usage.UnappliedBytes+a.SumReservedBytes(class+1))
 }
 
 // GetExcessBytes returns how much of its further copies the node should evict. They give way to all

@@ -41,14 +41,6 @@ type Usage struct {
 	RebuiltStandbyBytes uint64
 	// KeptRebuiltBytes is the rebuilt standbys that the node may not evict.
 	KeptRebuiltBytes uint64
-	// ProvisionedBytes is the blocks that owners and standbys have reserved, and not written. OwnerBytes and
-	// StandbyBytes include them. ExcessProvisionedBytes is the part that the evictable copies do not cover.
-	ProvisionedBytes, ExcessProvisionedBytes uint64
-}
-
-// mustSpareProvisionedSpace is false for the copies that writes evict, and for what a recovery or the loss window needs.
-func mustSpareProvisionedSpace(class Class) bool {
-	return class == ClassRemoteCopy || class == ClassWitness || class == ClassStandby
 }
 
 // GetWitnessOverwriteBytes returns what the overwrites of groups without a reachable standby may add
@@ -56,7 +48,7 @@ func mustSpareProvisionedSpace(class Class) bool {
 // standbys were planned in its space. It takes the space of the node's growth instead.
 func (u Usage) GetWitnessOverwriteBytes() uint64 {
 	limitBytes := min(u.GetLimitBytes(ClassWitness)+u.KeptRebuiltBytes, OwnerLimit.GetBytes(u.UsableBytes))
-	return limitBytes - min(limitBytes, u.LiveBytes+u.ExcessProvisionedBytes)
+	return limitBytes - min(limitBytes, u.LiveBytes)
 }
 
 // GetLimitBytes returns the live bytes of the whole store at which class may add no more.
@@ -107,11 +99,7 @@ func (u Usage) getRetainedBytes(class Class) uint64 {
 	if class > ClassSecondCopy {
 		evictableBytes += u.SecondCopyBytes + u.RebuiltStandbyBytes
 	}
-	retainedBytes := u.LiveBytes - min(u.LiveBytes, evictableBytes)
-	if mustSpareProvisionedSpace(class) {
-		retainedBytes += u.ProvisionedBytes
-	}
-	return retainedBytes
+	return u.LiveBytes - min(u.LiveBytes, evictableBytes)
 }
 
 // GetFreeBytes returns what class may add to a store that holds liveBytes.

@@ -34,9 +34,6 @@ const (
 	// FollowerLimit is the fill at which standbys refuse data. The node's own volumes alone may not
 	// exceed it either.
 	FollowerLimit = GrowthLimit + levelStep
-	// ProvisioningLimit is the fill up to which a write-zeroes may reserve space, with the evictable copies
-	// and their reservations. Without those, its limit is RefusalLimit.
-	ProvisioningLimit = OwnerLimit - evictionMargin
 	// OwnerLimit is the fill at which the node's own volumes refuse writes.
 	OwnerLimit = FollowerLimit + FollowerReserve
 )

@@ -75,8 +75,7 @@ func TestAlertRulesUseTheThresholds(t *testing.T) {
 			}
 			threshold := thresholdsBySeverity[rule.Labels["severity"]]
 			delete(thresholdsBySeverity, rule.Labels["severity"])
-			expected := fmt.Sprintf("(epochvol_store_live_bytes + epochvol_provisioned_bytes or epochvol_store_live_bytes) / "+
-				"epochvol_store_usable_bytes > %g",
+			expected := fmt.Sprintf("epochvol_store_live_bytes / epochvol_store_usable_bytes > %g",
 				threshold.GetFraction())
 			if rule.Expr != expected {
 				t.Errorf("%s has expr %q, expected %q", rule.Alert, rule.Expr, expected)

@@ -42,7 +42,7 @@ func (c *Coordinator) checkNameAbsent(name, tenant string) error {
 // unlistUnrecordedGroups tells n of each group in copies that has neither a record nor a tombstone.
 // A node that has the revision of this coordinator's snapshot gets no complete assignment, which would omit them.
 func (c *Coordinator) unlistUnrecordedGroups(n *node, copies *wire.CopyReport) {
-	if n.status.Revision < c.snapshotRevision || n.status.Revision > c.revision {
+	if n.status.Revision < c.snapshotRevision || n.status.Revision > c.revision || !c.hasFormatVersion(3) {
 		return
 	}
 	revision, isFound := c.revision+1, false

@@ -51,7 +51,8 @@ func (c *Coordinator) isSteady(g *group, now time.Duration) bool {
 	hasTask := g.isMoveQueued || g.isInspecting || record.ReferenceCopy != nil || record.IsStandbyUnproven ||
 		g.verifiedStandby != nil || g.verifiedMirror != nil || g.verifiedWitness != nil || len(record.UnprovenRestarts) > 0 ||
 		c.lacksSynchronousDefault(record)
-	return !isMoving && !hasTask && !hasCloneWork(record) && record.IsRemotePrefixWhole && isStatusSteady(g.status, record) &&
+	isPrefixSettled := record.IsRemotePrefixWhole || !c.hasFormatVersion(4)
+	return !isMoving && !hasTask && !hasCloneWork(record) && isPrefixSettled && isStatusSteady(g.status, record) &&
 		g.areFollowersSteady && c.areMembersSteady(record) && c.isInLatestReport(g) && c.areReportsSteady(g, now)
 }
 

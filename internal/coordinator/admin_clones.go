@@ -189,6 +189,10 @@ func (c *Coordinator) isSnapshotUsable(source *cloneSource) bool {
 // errSnapshotPending only after all other checks, so that a request which they refuse takes no
 // snapshot.
 func (c *Coordinator) planClones(request *epochvolv1.CreateVolumesRequest) (plan provisioningPlan, err error) {
+	if !c.hasFormatVersion(4) {
+		return plan, createError(connect.CodeFailedPrecondition,
+			"a clone needs format version 4: finish the upgrade that `epochvol status` describes")
+	}
 	tag := ComputeRequestTag(request)
 	names := slices.DeleteFunc(
 		slices.Clone(request.Clone.Names),

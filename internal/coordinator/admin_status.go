@@ -261,11 +261,6 @@ func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, bloc
 		if n.lastError != "" {
 			response.Warnings = append(response.Warnings, fmt.Sprintf("node %s refuses its records: %s", n.record.Name, n.lastError))
 		}
-		if sizeBytes := n.status.GetProvisionedBytes(); sizeBytes > 0 &&
-			n.status.LiveBytes+sizeBytes > capacity.WarningAlert.GetBytes(n.status.CapacityBytes) {
-			response.Warnings = append(response.Warnings, fmt.Sprintf("node %s is short of space, and has reserved %s for "+
-				"write-zeroes with NO_HOLE: trim those ranges to release it", n.record.Name, humanize.IBytes(sizeBytes)))
-		}
 		if n.status.GetIsFull() {
 			response.Warnings = append(response.Warnings, fmt.Sprintf("node %s is full: its standbys take no more data, and "+
 				"its volumes refuse writes, or soon will, until data is trimmed or deleted", n.record.Name))

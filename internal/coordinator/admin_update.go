@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
@@ -120,7 +119,9 @@ func (c *Coordinator) updateGroupSettings(request *epochvolv1.UpdateVolumeReques
 			mirror.HoldsCopy = true
 		}
 	}
-	next.RemoteCopies = cmp.Or(request.RemoteCopies, next.RemoteCopies)
+	if err := c.setRemoteCopies(next, request.RemoteCopies); err != nil {
+		return err
+	}
 	if err := c.updateStandbyRegion(request, next); err != nil || request.HomeRegion == "" {
 		return err
 	}

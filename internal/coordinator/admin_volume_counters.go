@@ -16,6 +16,10 @@ func (c *Coordinator) GetVolumeCounters(
 	if err != nil {
 		return nil, err
 	}
+	if !c.hasFormatVersion(4) {
+		return nil, createError(connect.CodeFailedPrecondition,
+			"volumes have no counters until every controller and node is upgraded")
+	}
 	record := volumes[0].group.record
 	owner := c.findStore(record.Owner)
 	if !owner.isReachable(c.getTime()) {

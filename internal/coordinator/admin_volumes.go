@@ -125,6 +125,10 @@ func (c *Coordinator) CreateVolumes(task *eventloop.Task, request *epochvolv1.Cr
 // planCreations plans the volumes that no earlier attempt of request has created.
 func (c *Coordinator) planCreations(request *epochvolv1.CreateVolumesRequest) (plan provisioningPlan, err error) {
 	tag := ComputeRequestTag(request)
+	if request.Restore != nil && !c.hasFormatVersion(4) {
+		return plan, createError(connect.CodeFailedPrecondition,
+			"a restore needs format version 4: finish the upgrade that `epochvol status` describes")
+	}
 	var names []string
 	for _, name := range listCreatedNames(request) {
 		switch entry := c.names[quorum.TableVolumeNames.GetKey(name)].record; {
@@ -175,7 +179,9 @@ func (c *Coordinator) planCreation(
 			return transaction, createError(connect.CodeFailedPrecondition,
 				"group %s has remote_copies %d, and its volumes must have the same", next.Name, next.CountRemoteCopies())
 		}
-		c.applyCreatedRemoteCopies(request, next)
+		if err := c.applyCreatedRemoteCopies(request, next); err != nil {
+			return transaction, err
+		}
 	} else {
 		if next, err = c.placeGroup(request, p); err != nil {
 			return transaction, err
@@ -269,9 +275,11 @@ func (c *Coordinator) placeGroup(request *epochvolv1.CreateVolumesRequest, p *pl
 	if len(edit.record.Followers) == 0 {
 		return nil, createPlacementError(standbyRegions, p)
 	}
-	c.applyCreatedRemoteCopies(request, edit.record)
+	if err := c.applyCreatedRemoteCopies(request, edit.record); err != nil {
+		return nil, err
+	}
 	edit.record.LocalCopies = request.LocalCopies
-	edit.record.IsRemotePrefixWhole = true
+	edit.record.IsRemotePrefixWhole = c.hasFormatVersion(4)
 	p.addFirstFollowers(&edit)
 	return edit.record, nil
 }

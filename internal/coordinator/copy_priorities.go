@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/coordinator/placement"
 	"github.com/epochvol/epochvol/internal/coordinator/reconciler"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -27,13 +26,6 @@ func (p *placementBatch) reportShortages(record *wire.GroupRecord, shortages []r
 		})
 	}
 	p.SetShortages(record.Id, requests)
-}
-
-// isFullOnlyByProvisioning reports whether a full node has room for the provisioned blocks of its mirrors' copies.
-// It cannot evict those while their owner is silent, and that must not prevent their takeover.
-func (n *node) isFullOnlyByProvisioning() bool {
-	dataBytes := n.getSettledBytes() + n.status.GetMirrorCopyBytes()
-	return n.status.GetProvisionedBytes() > 0 && dataBytes <= capacity.RefusalLimit.GetBytes(n.status.GetCapacityBytes())
 }
 
 // getSettledBytes returns the live bytes without mirrors' copies, and without what is about to be freed.

@@ -150,7 +150,8 @@ func (c *Coordinator) recordReturns(incident *incidents.Incident, now time.Durat
 // addWaitingGroups adds the groups of n, which may be nil, to incident at its return. A node that was
 // only slow, or cut off from some followers, has served them meanwhile.
 func (c *Coordinator) addWaitingGroups(incident *incidents.Incident, n *node) {
-	if n == nil || n.downIncidentID != incident.Id {
+	// A controller of format version 3 would count them as moved.
+	if n == nil || n.downIncidentID != incident.Id || !c.hasFormatVersion(4) {
 		return
 	}
 	for _, g := range n.ownedGroups {

@@ -146,7 +146,7 @@ func (c *Coordinator) hasChangesFor(n *node) bool {
 
 // needsFormatRaise reports whether the next assignment gives n the cluster's format version.
 func (c *Coordinator) needsFormatRaise(n *node) bool {
-	return n.status.FormatVersion < min(c.getFormatVersion(), n.status.MaxFormatVersion)
+	return n.getFormatVersion() < min(c.getFormatVersion(), n.status.MaxFormatVersion)
 }
 
 func (c *Coordinator) createAssignment(n *node) *wire.Assignment {
@@ -156,7 +156,7 @@ func (c *Coordinator) createAssignment(n *node) *wire.Assignment {
 	assignment := &wire.Assignment{QuorumId: c.cluster.QuorumId, QuorumGeneration: c.cluster.QuorumGeneration, Revision: c.revision, TermId: c.findTermID(c.revision)}
 	assignment.InactiveRegions = c.listInactiveRegions()
 	// Before format version 3, a deletion left no tombstone, and a rebuild kept those of restored groups.
-	hasUnreliableTombstones := n.status.FormatVersion < 3
+	hasUnreliableTombstones := n.getFormatVersion() < 3
 	mayLackTombstones := hasUnreliableTombstones && n.status.QuorumId == c.cluster.QuorumId
 	assignment.KeepsUnlistedGroups, assignment.AreDeletionsApplied = !mayLackTombstones, c.areDeletionsApplied()
 	ids := maps.Keys(n.groups)

@@ -24,7 +24,7 @@ func (c *Coordinator) findMirrorCandidate(record *wire.GroupRecord, now time.Dur
 // copy and it could serve now. Otherwise it returns nil.
 func (c *Coordinator) findCopyHolder(mirror *wire.Follower, now time.Duration) *node {
 	n := c.findStore(mirror.GetMember())
-	if !mirror.GetHoldsCopy() || !n.isUp(now) || n.status.IsFull && !n.isFullOnlyByProvisioning() {
+	if !mirror.GetHoldsCopy() || !n.isUp(now) || n.status.IsFull {
 		return nil
 	}
 	return n
@@ -110,7 +110,7 @@ func (c *Coordinator) preferReturnedMirror(r *recovery) error {
 		return nil
 	}
 	mirror, now := r.findMirror(), c.getTime()
-	if mirror == nil || mirror.isUnreadable || mirror.IsVolatile {
+	if mirror == nil || mirror.isUnreadable || mirror.IsVolatile || !c.hasFormatVersion(4) {
 		return nil
 	}
 	hasOnlyCopy := r.localCopy.HoldsCopy && mirror.getCompleteEnd() > 0 && r.candidate.getCompleteEnd() == 0

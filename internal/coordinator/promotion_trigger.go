@@ -175,7 +175,7 @@ func (c *Coordinator) promoteMirrors(task *eventloop.Task, groups []*group) {
 		if len(search.copies) > 0 {
 			r.localCopy = search.copies[0]
 		}
-		if search.lacksConfirmedWrites() {
+		if search.lacksConfirmedWrites() && c.hasFormatVersion(prefetchFormatVersion) {
 			behind = append(behind, r)
 		} else {
 			ready = append(ready, r)

@@ -50,6 +50,7 @@ func (c *Coordinator) describePolicy(record *wire.GroupRecord) reconciler.Policy
 		HasMirror:      cluster.Replication.Mirror,
 		IsDisplaced:    c.isDisplaced(record),
 		IsSynchronous:  record.HasSynchronousVolume(),
+		MayShareRegion: c.hasFormatVersion(4),
 		MoveRegion:     record.TargetRegion,
 		StandbyRegion:  record.GetTargetStandbyRegion(),
 		NeedsSuccessor: owner != nil && needsSuccessor(record, owner),
@@ -124,6 +125,11 @@ func (c *Coordinator) describeReportedGroup(
 			replica.IsStandbySpaceNeeded = n != nil && n.isUp(now) &&
 				n.roleCounts[replicaset.Standby] > 0 && n.isFullWithMirrorCopies()
 		}
+	}
+	// A restarted owner takes the floor as confirmed. Without is_remote_prefix_whole, that answers no
+	// flush. An owner of format version 3 would, so it waits for a follower to confirm the fork.
+	if !c.hasFormatVersion(4) && g.floor < record.GetFork() {
+		input.UnconfirmedFork = record.GetFork()
 	}
 	return input
 }

@@ -1,8 +1,9 @@
 package coordinator
 
 import (
-	"cmp"
 	"time"
+
+	"connectrpc.com/connect"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/capacity"
@@ -18,19 +19,31 @@ const (
 	maxTailDuration      = 5 * time.Second
 )
 
+// setRemoteCopies applies remoteCopies to next, unless it is 0.
+func (c *Coordinator) setRemoteCopies(next *wire.GroupRecord, remoteCopies uint32) error {
+	if remoteCopies > 1 && !c.hasFormatVersion(4) {
+		return createError(connect.CodeFailedPrecondition,
+			"remote_copies %d needs format version 4: finish the upgrade that `epochvol status` describes", remoteCopies)
+	}
+	if remoteCopies != 0 {
+		next.RemoteCopies = remoteCopies
+	}
+	return nil
+}
+
 // applySynchronousDefault follows the creation of a synchronous volume in next, or a change to that mode.
 func (c *Coordinator) applySynchronousDefault(next *wire.GroupRecord) {
-	if next.RemoteCopies == 0 {
+	if next.RemoteCopies == 0 && c.hasFormatVersion(4) {
 		next.RemoteCopies = wire.MaxRemoteCopies
 	}
 }
 
 // applyCreatedRemoteCopies sets remote_copies in next, the group to which request adds volumes.
-func (c *Coordinator) applyCreatedRemoteCopies(request *epochvolv1.CreateVolumesRequest, next *wire.GroupRecord) {
+func (c *Coordinator) applyCreatedRemoteCopies(request *epochvolv1.CreateVolumesRequest, next *wire.GroupRecord) error {
 	if request.Mode == modeSync {
 		c.applySynchronousDefault(next)
 	}
-	next.RemoteCopies = cmp.Or(request.RemoteCopies, next.RemoteCopies)
+	return c.setRemoteCopies(next, request.RemoteCopies)
 }
 
 // rankRemoteCopy orders the candidates of a group with two remote copies, whose ends usually differ
@@ -58,6 +71,6 @@ func (c *Coordinator) rankRemoteCopy(r *recovery, replica *sealedReplica) int {
 // isEvictingWitnessCopies reports whether n needs the space of its witnesses' copies.
 // capacity.CopyLimit is below every fill at which a write can fail.
 func (c *Coordinator) isEvictingWitnessCopies(n *node) bool {
-	return n.status.GetIsFull() || n.status.GetIsOvercommitted() || c.fleet.HasClaims(n.record.Name) ||
+	return n.status.GetIsFull() || c.fleet.HasClaims(n.record.Name) ||
 		n.getSettledBytes() > capacity.CopyLimit.GetBytes(n.status.GetCapacityBytes())
 }

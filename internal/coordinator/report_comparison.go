@@ -41,7 +41,7 @@ func settlePendingReports(record *wire.GroupRecord, result wire.CopyComparison) 
 // mismatch since it has a reference. After an election, the comparison is repeated.
 func (c *Coordinator) hasUnreportedMismatch(g *group) bool {
 	record := g.record
-	if record.ReferenceCopy == nil || record.HasCopyMismatch {
+	if record.ReferenceCopy == nil || record.HasCopyMismatch || !c.hasFormatVersion(4) {
 		return false
 	}
 	return g.mismatch.epoch == record.Epoch && !g.mismatch.isReferenceIdentical
@@ -71,6 +71,9 @@ func (c *Coordinator) isMismatchRestartDue(g *group, now time.Duration) bool {
 // reportUncomparedOwner updates the reports and generations of next, which begins the epoch of the
 // candidate of r. Either r.record or next has a reference.
 func (c *Coordinator) reportUncomparedOwner(r *recovery, next *wire.GroupRecord) {
+	if !c.hasFormatVersion(4) {
+		return // An earlier controller would drop the reference and leave the reports pending.
+	}
 	r.report.CopyComparison = wire.CopyComparison_COPY_COMPARISON_PENDING
 	isMismatchNew := c.hasUnreportedMismatch(r.group)
 	mayChangeContent := r.record.ReferenceCopy != nil && c.usesUncomparedCopy(r)

@@ -8,7 +8,7 @@ import "github.com/epochvol/epochvol/internal/wire"
 
 // lacksSynchronousDefault reports whether record has a synchronous volume, and no chosen remote_copies.
 func (c *Coordinator) lacksSynchronousDefault(record *wire.GroupRecord) bool {
-	return record.RemoteCopies == 0 && record.HasSynchronousVolume()
+	return record.RemoteCopies == 0 && c.hasFormatVersion(4) && record.HasSynchronousVolume()
 }
 
 func (c *Coordinator) planSynchronousDefault(g *group, edit *recordEdit, p *placementBatch) {

@@ -53,7 +53,7 @@ func TestEventsProveThatTenantIsUnchanged(t *testing.T) {
 
 func TestUpgradeKeepsTheFormerTenantMarkOfALosslessReport(t *testing.T) {
 	c := &Coordinator{}
-	c.cluster = &wire.ClusterRecord{FormatVersion: wire.MinLiveFormatVersion}
+	c.cluster = &wire.ClusterRecord{FormatVersion: 3}
 	edit := recordEdit{record: &wire.GroupRecord{Reports: []*wire.FailoverReport{{HasFormerTenantWrites: true}}}}
 	c.planReportTenant(&edit, 0)
 	if report := edit.record.Reports[0]; report.Tenant == nil || !report.HasFormerTenantWrites {

@@ -50,6 +50,15 @@ func (c *Coordinator) convertRecords(task *eventloop.Task) {
 	}
 }
 
+// getFormatVersion returns the version of the last assignment that n has applied. A node of version 3
+// only reports whether that is lower.
+func (n *node) getFormatVersion() uint32 {
+	if n.status.HasEarlierFormat {
+		return wire.MinFormatVersion
+	}
+	return cmp.Or(n.status.FormatVersion, wire.MinLiveFormatVersion)
+}
+
 // listOutdatedProcesses returns the processes that are not known to support wire.FormatVersion.
 // A node that has never registered has no role, and is omitted.
 func (c *Coordinator) listOutdatedProcesses(now time.Duration) (names []string) {

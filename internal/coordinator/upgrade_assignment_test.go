@@ -13,16 +13,16 @@ func TestAssignmentThatRaisesFormatSettlesEarlierDeletions(t *testing.T) {
 	c := m.coordinator
 	n := c.nodeList[0]
 	for _, test := range []struct {
-		isOfOtherQuorum, keepsUnlistedGroups bool
-		existingCount                        int
-		formatVersion                        uint32
+		hasEarlierFormat, isOfOtherQuorum, keepsUnlistedGroups bool
+		existingCount                                          int
+		formatVersion                                          uint32
 	}{
-		{formatVersion: 4, keepsUnlistedGroups: true},
+		{keepsUnlistedGroups: true},
 		{formatVersion: 3, keepsUnlistedGroups: true},
-		{formatVersion: 2, existingCount: 1},
-		{formatVersion: 2, isOfOtherQuorum: true, keepsUnlistedGroups: true, existingCount: 1},
+		{hasEarlierFormat: true, existingCount: 1},
+		{hasEarlierFormat: true, isOfOtherQuorum: true, keepsUnlistedGroups: true, existingCount: 1},
 	} {
-		n.status = &wire.NodeStatus{ProcessId: n.record.ProcessId, QuorumId: c.cluster.QuorumId}
+		n.status = &wire.NodeStatus{ProcessId: n.record.ProcessId, QuorumId: c.cluster.QuorumId, HasEarlierFormat: test.hasEarlierFormat}
 		n.status.FormatVersion, n.status.MaxFormatVersion = test.formatVersion, wire.FormatVersion
 		if test.isOfOtherQuorum {
 			n.status.QuorumId++

@@ -141,9 +141,6 @@ func (c *Client) enqueueRequest(request *Request, origin WriteOrigin) error {
 	if request.IsFUA {
 		header.flags = flagFUA
 	}
-	if request.ForbidsHole && request.Command == CommandWriteZeroes {
-		header.flags |= flagNoHole
-	}
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

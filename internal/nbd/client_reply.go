@@ -200,10 +200,9 @@ func (r *replyReader) decodeExtents() error {
 	for descriptors := r.payload[4:]; len(descriptors) > 0; descriptors = descriptors[8:] {
 		state := byteOrder.Uint32(descriptors[4:])
 		extents = append(extents, Extent{
-			LengthBytes:   uint64(byteOrder.Uint32(descriptors)),
-			IsZero:        state&extentZero != 0,
-			IsProvisioned: state&(extentZero|extentHole) == extentZero,
-			IsDirty:       r.client.hasBitmap && state&extentDirty != 0,
+			LengthBytes: uint64(byteOrder.Uint32(descriptors)),
+			IsZero:      state&extentZero != 0,
+			IsDirty:     r.client.hasBitmap && state&extentDirty != 0,
 		})
 	}
 	r.request.Extents = extents

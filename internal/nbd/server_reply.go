@@ -118,12 +118,9 @@ func appendExtents(output []byte, header requestHeader, contextID uint32, extent
 	output = byteOrder.AppendUint32(output, contextID)
 	for _, extent := range extents {
 		var state uint32
-		switch {
-		case extent.IsProvisioned:
-			state = extentZero
-		case extent.IsZero:
+		if extent.IsZero {
 			state = extentHole | extentZero
-		case extent.IsDirty:
+		} else if extent.IsDirty {
 			state = extentDirty
 		}
 		output = byteOrder.AppendUint32(byteOrder.AppendUint32(output, uint32(extent.LengthBytes)), state)
@@ -131,9 +128,7 @@ func appendExtents(output []byte, header requestHeader, contextID uint32, extent
 	return output
 }
 
-func hasSameState(a, b Extent) bool {
-	return a.IsZero == b.IsZero && a.IsProvisioned == b.IsProvisioned && a.IsDirty == b.IsDirty
-}
+func hasSameState(a, b Extent) bool { return a.IsZero == b.IsZero && a.IsDirty == b.IsDirty }
 
 // normalizeExtents merges equal neighbours, and cuts the result to what header permits.
 func normalizeExtents(extents []Extent, header requestHeader) []Extent {

@@ -39,7 +39,6 @@ func (c *connection) newServerRequest(header requestHeader, usage budgetUsage) *
 		Offset:  header.offset,
 		Length:  header.length,
 
-		ForbidsHole:      header.flags&flagNoHole != 0 && header.command == CommandWriteZeroes,
 		WriteNumber:      header.writeNumber,
 		OldestUnanswered: header.oldestUnanswered,
 		OnComplete:       r.onComplete,

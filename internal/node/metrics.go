@@ -88,8 +88,6 @@ func (i *instance) collectEngineMetrics(s metricSink) {
 	s.addGauge("mirror_tail_bytes", "The log that this node's mirrors hold in memory.", float64(m.MirrorTailBytes))
 	s.addCounter("lag_breaches_total", "Times that a group's lag exceeded the loss window.", m.LagBreachCount)
 	s.addCounter("scrubbed_bytes_total", "Bytes read to find corruption.", m.ScrubbedBytes)
-	s.addGauge("provisioned_bytes", "Unwritten blocks that write-zeroes with NO_HOLE has reserved, without those of evictable copies.",
-		float64(m.ProvisionedBytes))
 	s.addGauge("scrub_progress_ratio", "The finished part of the latest scrub pass.", m.ScrubCompletedRatio)
 	s.addGauge("scrub_overdue", "1 while a scrub pass has lasted longer than scrub_period.", float64(m.OverdueScrubCount))
 	s.addCounter("corrupt_blocks_total", "Blocks that were unreadable or failed their checksum.", m.CorruptBlockCount)

@@ -128,19 +128,7 @@ func (o *owner) hasWriteReady(now time.Duration) bool {
 	if o.exceedsMovedLog(o.appended, len(w.record.Data)+entryOverheadBytes, now) {
 		return false
 	}
-	return w.hasEdgesLoaded() && o.finishRecord(w, now) && o.decideSpace(w, now)
-}
-
-// finishRecord returns false while the kind of the record of w can still change.
-func (o *owner) finishRecord(w *write, now time.Duration) bool {
-	switch w.record.Kind {
-	case store.KindWrite:
-		return true
-	case store.KindProvision:
-		return o.decideProvisioning(w, now)
-	default:
-		return o.reduceZeroing(w)
-	}
+	return w.hasEdgesLoaded() && (w.record.Kind == store.KindWrite || o.reduceZeroing(w)) && o.decideSpace(w, now)
 }
 
 // takeStoreSpace returns false if the write must wait for resumeAdmission.
@@ -199,7 +187,6 @@ func (e *Engine) resumeAdmission() {
 func (o *owner) admitWrite(w *write, now time.Duration) {
 	defer o.releaseEdges(w)
 	if w.growth.isRefused {
-		o.group.releaseProvisioningHold(o.appended + 1)
 		w.request.CompleteRequest(blockio.ErrNoSpace)
 		return
 	}
@@ -208,9 +195,6 @@ func (o *owner) admitWrite(w *write, now time.Duration) {
 		return
 	}
 	o.noteWitnessOnlyWrite(w, now)
-	if sizeBytes := w.provisioning.unheldBytes; sizeBytes > 0 {
-		o.unconfirmedProvisionings = append(o.unconfirmedProvisionings, unconfirmedProvisioning{o.appended + 1, sizeBytes})
-	}
 	needsConfirmation := w.request.IsFUA && w.handle.isSynchronous
 	o.appendRecord(logEntry{
 		record: w.record.RetainRecord(), request: w.request, needsConfirmation: needsConfirmation, wasHeld: w.wasHeld,

@@ -42,9 +42,6 @@ func (h *Handle) readBlockStatus(request *blockio.Request, blockCount uint64, at
 	}
 	request.Extents, err = queryExtents(request, blockCount, func(blockCount uint64) ([]blockio.Extent, error) {
 		runs, err := g.engine.store.GetAllocation(g.id, h.volume, block, blockCount, at)
-		for index := range runs { // A read-only export needs no space.
-			runs[index].IsProvisioned = runs[index].IsProvisioned && h.owner != nil
-		}
 		return convertAllocation(runs, request.Offset%store.BlockSizeBytes, uint64(request.Length)), err
 	})
 	return err
@@ -96,7 +93,7 @@ func convertAllocation(runs []store.AllocationRun, skippedBytes, lengthBytes uin
 	extents := make([]blockio.Extent, 0, len(runs))
 	for _, run := range runs {
 		runBytes := min(run.BlockCount*store.BlockSizeBytes-skippedBytes, lengthBytes)
-		extents = append(extents, blockio.Extent{LengthBytes: runBytes, IsZero: !run.HasData, IsProvisioned: run.IsProvisioned})
+		extents = append(extents, blockio.Extent{LengthBytes: runBytes, IsZero: !run.HasData})
 		skippedBytes, lengthBytes = 0, lengthBytes-runBytes
 	}
 	return extents

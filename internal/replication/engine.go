@@ -132,7 +132,6 @@ type Engine struct {
 	admission        admissionState
 	spaceQueue       spaceQueue
 	classSpace       classSpace
-	provisioning     provisionedSpace
 	allocator        *capacity.Allocator
 	growth           nodeGrowth
 	usage            nodeUsage

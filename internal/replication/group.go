@@ -48,7 +48,6 @@ type group struct {
 	witnessRelay witnessRelay
 	size         sizeEstimate
 	growth       groupGrowth
-	provisioning groupProvisioning
 
 	isCopyingArchive bool
 
@@ -82,7 +81,6 @@ func (e *Engine) loadGroup(id store.GroupID) error {
 	}
 	g.reloadRanges()
 	g.loadGrowth()
-	g.loadProvisioning()
 	g.offerStoredTail()
 	g.transfer.ResumeRepairs()
 	g.transfer.ResumeBaseFill()
@@ -150,9 +148,6 @@ func (g *group) appendRecord(record *store.Record) {
 	g.transfer.NotePlaceholders(record)
 	g.engine.store.AppendRecord(g.id, record)
 	g.countLoggedBytes(len(record.Data))
-	if record.Kind == store.KindProvision {
-		g.countProvisioningRecord(record)
-	}
 	g.engine.recordClientActivity()
 	g.end = record.Sequence
 }

@@ -18,8 +18,6 @@ const loadInterval = 900 * time.Millisecond
 type groupLoad struct {
 	isMeasured                                bool
 	dataBytes, tailBytes, logBytes, readBytes uint64
-	// provisionedBytes is reported as data, since a new replica must have room for it.
-	provisionedBytes uint64
 	// volumeBytes is immutable, and nil if the group has one volume.
 	volumeBytes map[uint32]uint64
 }
@@ -27,7 +25,7 @@ type groupLoad struct {
 func (l groupLoad) isEqual(other groupLoad) bool {
 	hasSameTraffic := l.logBytes == other.logBytes && l.readBytes == other.readBytes
 	hasSameData := l.dataBytes == other.dataBytes && l.tailBytes == other.tailBytes &&
-		l.provisionedBytes == other.provisionedBytes && maps.Equal(l.volumeBytes, other.volumeBytes)
+		maps.Equal(l.volumeBytes, other.volumeBytes)
 	return l.isMeasured == other.isMeasured && hasSameTraffic && hasSameData
 }
 
@@ -39,7 +37,7 @@ func (g *group) listVolumeBytes() map[uint32]uint64 {
 	}
 	volumeBytes := make(map[uint32]uint64, len(volumes))
 	for _, volume := range volumes {
-		volumeBytes[volume.Id] = g.size.volumeBytes[store.VolumeID(volume.Id)] + g.provisioning.volumeBytes[store.VolumeID(volume.Id)]
+		volumeBytes[volume.Id] = g.size.volumeBytes[store.VolumeID(volume.Id)]
 	}
 	return volumeBytes
 }
@@ -68,8 +66,7 @@ func (o *owner) describeLoad() *wire.GroupLoad {
 		return nil
 	}
 	return &wire.GroupLoad{
-		DataBytes: o.load.dataBytes + o.load.provisionedBytes, TailBytes: o.load.tailBytes,
-		LogBytes: o.load.logBytes, ReadBytes: o.load.readBytes,
+		DataBytes: o.load.dataBytes, TailBytes: o.load.tailBytes, LogBytes: o.load.logBytes, ReadBytes: o.load.readBytes,
 		MonotonicNanoseconds: int64(o.engine.loadTime), VolumeBytes: o.load.volumeBytes,
 	}
 }
@@ -99,7 +96,6 @@ func (e *Engine) startLoadMeasurement(now time.Duration) {
 		e.loadTime = now
 		for index, o := range owners {
 			loads[index].dataBytes, loads[index].tailBytes = dataBytes[index], o.group.size.tailBytes
-			loads[index].provisionedBytes = o.group.provisioning.getMaxBytes()
 			loads[index].volumeBytes = o.group.listVolumeBytes()
 			if !o.load.isEqual(loads[index]) {
 				o.load, o.isReported = loads[index], false

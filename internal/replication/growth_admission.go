@@ -32,8 +32,6 @@ type writeGrowth struct {
 	growthBytes uint64
 	// oldestSequence is at most that of each version that an overwrite or a reduction replaces.
 	oldestSequence store.Sequence
-	// fillsProvisionedBlocks means that an overwrite adds data, for which only the full copies keep space.
-	fillsProvisionedBlocks bool
 }
 
 // addsNoBlock reports whether the write is known to free at least as much as it stores.
@@ -83,15 +81,11 @@ func (o *owner) findGrowthSpace(w *write, now time.Duration) store.SpaceState {
 
 func (o *owner) findLocalGrowthSpace(dataBytes uint64) store.SpaceState {
 	e := o.engine
-	claimedBytes := e.store.GetClaimedBytes() + e.provisioning.getMaxExcessBytes()
-	if !e.hasGrowthReserve() || !capacity.IsInGrowthReserve(claimedBytes+dataBytes, e.store.GetUsableBytes()) {
+	if !e.hasGrowthReserve() || !capacity.IsInGrowthReserve(e.store.GetClaimedBytes()+dataBytes, e.store.GetUsableBytes()) {
 		return store.SpaceAvailable
 	}
 	usage := e.store.GetUsage()
-	fill := nodeFill{
-		usage.UsableBytes, usage.LiveBytes + e.provisioning.getExcessBytes(), e.getFreeBytes(capacity.ClassOwner),
-		usage.UnappliedBytes + e.provisioning.getPendingBytes(),
-	}
+	fill := nodeFill{usage.UsableBytes, usage.LiveBytes, e.getFreeBytes(capacity.ClassOwner), usage.UnappliedBytes}
 	state := fill.findGrowthSpace(dataBytes, o.group.findGrowthShare(e.growth.shares))
 	if e.isFreeingSpace() {
 		return min(state, store.SpaceThrottled)
@@ -153,15 +147,14 @@ func (o *owner) lookUpEffect(w *write) {
 	g, volume := o.group, w.record.Volume
 	block, blockCount := w.record.Offset/store.BlockSizeBytes, uint64(len(w.record.Checksums))
 	end := g.end
-	var replaced store.ReplacedVersions
+	var oldestSequence store.Sequence
 	g.queueBlockingRead(0, func() (err error) {
-		replaced, err = g.engine.store.FindReplacedVersions(g.id, volume, block, blockCount, end)
+		oldestSequence, err = g.engine.store.FindOldestSequence(g.id, volume, block, blockCount, end)
 		return err
 	}, func(err error) {
 		w.growth.effect = effectGrowth
-		if err == nil && replaced.OldestSequence > 0 && replaced.OldestDataSequence > g.getLastSnapshotPin() {
-			w.growth.effect, w.growth.oldestSequence = effectOverwrite, replaced.OldestSequence
-			w.growth.fillsProvisionedBlocks = replaced.HasProvisionedBlocks
+		if err == nil && oldestSequence > g.getLastSnapshotPin() {
+			w.growth.effect, w.growth.oldestSequence = effectOverwrite, oldestSequence
 		}
 		o.scheduleAdmission()
 	})

@@ -21,9 +21,6 @@ func (s *stream) getFreeableStart() (start store.Sequence) {
 
 // isOverwriteOnFollower reports whether w frees as much as it stores on the follower.
 func (s *stream) isOverwriteOnFollower(w *write) bool {
-	if w.growth.fillsProvisionedBlocks && s != s.owner.standby && !s.isFullWitness() {
-		return false
-	}
 	return w.growth.addsNoBlock() && w.growth.oldestSequence > s.getFreeableStart() && !s.isRetainedByBase(w)
 }
 

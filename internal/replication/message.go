@@ -174,7 +174,7 @@ func (m *Message) decodeVersions(payload *payloadReader) error {
 		}
 		m.versions = append(m.versions, store.Version{
 			Volume: store.VolumeID(version.VolumeId), Block: version.Block, BlockCount: version.BlockCount,
-			Sequence: store.Sequence(version.Sequence), Data: data, Checksums: version.Checksums, IsProvisioned: version.IsProvisioned,
+			Sequence: store.Sequence(version.Sequence), Data: data, Checksums: version.Checksums,
 		})
 	}
 	return nil

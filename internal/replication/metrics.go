@@ -39,8 +39,6 @@ type Metrics struct {
 	RetainedLogBytes uint64
 	// MirrorTailBytes is the log that the mirrors hold in memory.
 	MirrorTailBytes uint64
-	// ProvisionedBytes omits the evictable copies.
-	ProvisionedBytes uint64
 	// ScrubCompletedRatio is the finished part of the latest scrub pass.
 	ScrubCompletedRatio float64
 	// OverdueScrubCount is 1 while a pass has lasted longer than its period.
@@ -72,7 +70,7 @@ func (e *Engine) GetMetrics() Metrics {
 	metrics.SlowestWrites = metrics.slowestWrites.totals
 	metrics.WaitSeconds = maps.Clone(metrics.WaitSeconds)
 	metrics.Tenants = e.collectTenantMetrics()
-	metrics.MirrorTailBytes, metrics.ProvisionedBytes = e.mirrors.tailBytes, e.provisioning.getSettledBytes()
+	metrics.MirrorTailBytes = e.mirrors.tailBytes
 	metrics.ScrubCompletedRatio = e.scrub.getCompletedRatio(e.store.GetUsage().LiveBytes)
 	if e.scrub.isOverdue(e.scheduler.GetWallTime()) {
 		metrics.OverdueScrubCount = 1

@@ -12,11 +12,10 @@ type PreparedWrite struct{ write *write }
 // write is a write, trim or write-zeroes that has no sequence yet.
 type write struct {
 	pool.Counter
-	request      *blockio.Request
-	handle       *Handle
-	growth       writeGrowth
-	zeroing      zeroingState
-	provisioning writeProvisioning
+	request *blockio.Request
+	handle  *Handle
+	growth  writeGrowth
+	zeroing zeroingState
 	// wasHeld means that the write has waited for the budget without a sequence.
 	wasHeld bool
 	// isBulkLoad is set by classifyWrite.

@@ -122,7 +122,7 @@ func (e *Engine) serveSource(l *link, request *wire.SourceRequest) {
 		for _, version := range result.DecodedVersions {
 			result.Versions = append(result.Versions, &wire.BlockVersion{
 				VolumeId: uint32(version.Volume), Block: version.Block, BlockCount: version.BlockCount,
-				Sequence: uint64(version.Sequence), Checksums: version.Checksums, IsProvisioned: version.IsProvisioned,
+				Sequence: uint64(version.Sequence), Checksums: version.Checksums,
 			})
 			records.appendPayload(version.Data, nil)
 		}

@@ -39,7 +39,7 @@ func (r transferReplica) GetState() transfer.ReplicaState {
 	hasOwnerSession := r.inbound.receiver != nil && !r.inbound.receiver.link.isClosed
 	return transfer.ReplicaState{
 		End: r.end, Horizon: r.horizon, ChangeCount: r.changeCount, IsSealed: r.isSealed(),
-		IsOwner: r.owner != nil, IsStandby: r.isStandby(), IsMirror: r.mirror != nil, HoldsRemoteCopy: r.holdsRemoteCopy(),
+		IsOwner: r.owner != nil, IsStandby: r.isStandby(), IsMirror: r.mirror != nil,
 		HasOwnerSession: hasOwnerSession, IsReceivingLog: hasOwnerSession && r.inbound.isFlowing,
 	}
 }

@@ -55,7 +55,7 @@ func (o *owner) canContinueOnWitness(now time.Duration) bool {
 	}
 	p := o.witness.peer
 	freeBytes, usableBytes := p.getWitnessFreeBytes(), cmp.Or(p.space.GetUsableBytes(), o.engine.store.GetUsableBytes())
-	maxGroupBytes := o.load.dataBytes + o.group.provisioning.getMaxBytes() + o.getEndBytes(o.appended) - o.load.logBytes
+	maxGroupBytes := o.load.dataBytes + o.getEndBytes(o.appended) - o.load.logBytes
 	return maxGroupBytes+capacity.FollowerReserve.GetBytes(usableBytes) <= freeBytes ||
 		freeBytes > 0 && p.isWithinShare(maxGroupBytes, freeBytes)
 }

@@ -113,8 +113,7 @@ func (o *owner) listZeroingLookups() (lookups []zeroingLookup) {
 			return record.Volume == volume && record.Offset < blocks.End*store.BlockSizeBytes &&
 				record.Offset+record.Length > blocks.Start*store.BlockSizeBytes
 		}
-		needsLookup := w.zeroing == zeroingUnknown && w.record.Kind != store.KindProvision
-		if needsLookup && blocks.Start < blocks.End && !slices.ContainsFunc(earlierWrites, overlapsBlocks) {
+		if w.zeroing == zeroingUnknown && blocks.Start < blocks.End && !slices.ContainsFunc(earlierWrites, overlapsBlocks) {
 			lookups = append(lookups, zeroingLookup{write: w, volume: volume, blocks: blocks})
 			blockCount += blocks.End - blocks.Start
 		}
@@ -149,18 +148,12 @@ func (o *owner) lookUpZeroedBlocks() {
 	})
 }
 
-// listRetainedPins returns the states that the owner or its standby retains.
-func (o *owner) listRetainedPins() []store.Sequence {
-	pins := o.group.listPins()
+// lookUpZeroingEffect is lookUpEffect for a zeroing. After an error w counts as growth.
+func (o *owner) lookUpZeroingEffect(w *write) {
+	g, record, pins, end := o.group, w.record, o.group.listPins(), o.group.end
 	if pin := o.standby.getBasePin(); pin > 0 {
 		pins = append(pins, pin)
 	}
-	return pins
-}
-
-// lookUpZeroingEffect is lookUpEffect for a zeroing. After an error w counts as growth.
-func (o *owner) lookUpZeroingEffect(w *write) {
-	g, record, pins, end := o.group, w.record, o.listRetainedPins(), o.group.end
 	var growthBytes int64
 	g.queueBlockingRead(0, func() (err error) {
 		growthBytes, err = g.engine.store.EstimateGrowthBytes(g.id, record, pins, end)

@@ -31,19 +31,19 @@ func findDenseEnd(view *replicaView, volume VolumeID, blocks index.Range, at Seq
 	return end, err
 }
 
-// GetAllocation returns runs of differing states that start at block. To bound its work it can cover
+// GetAllocation returns alternating runs that start at block. To bound its work it can cover
 // fewer than blockCount blocks, but it covers at least one. at is as in ReadBlocks.
 func (s *Store) GetAllocation(group GroupID, volume VolumeID, block, blockCount uint64, at Sequence) (runs []AllocationRun, err error) {
 	blocks, err := checkBlockRange(block, blockCount)
 	if err != nil {
 		return nil, fmt.Errorf("get allocation: %w", err)
 	}
-	extendRuns := func(end uint64, state AllocationRun) {
+	extendRuns := func(end uint64, hasData bool) {
 		if end == block {
 			return
 		}
-		if last := len(runs) - 1; last < 0 || runs[last].HasData != state.HasData || runs[last].IsProvisioned != state.IsProvisioned {
-			runs = append(runs, state)
+		if len(runs) == 0 || runs[len(runs)-1].HasData != hasData {
+			runs = append(runs, AllocationRun{HasData: hasData})
 		}
 		runs[len(runs)-1].BlockCount += end - block
 		block = end
@@ -59,23 +59,12 @@ func (s *Store) GetAllocation(group GroupID, volume VolumeID, block, blockCount 
 		if err != nil {
 			return err
 		}
-		provisioned, end, err := listProvisionedRuns(view, volume, index.MakeRange(denseEnd, end), at)
-		if err != nil {
-			return err
+		extendRuns(denseEnd, true)
+		for _, found := range visible {
+			extendRuns(found.block, false)
+			extendRuns(found.block+1, true)
 		}
-		extendZeroRuns := func(end uint64) {
-			for ; len(provisioned) > 0 && provisioned[0].Block < end; provisioned = provisioned[1:] {
-				extendRuns(provisioned[0].Block, AllocationRun{})
-				extendRuns(provisioned[0].GetEnd(), AllocationRun{IsProvisioned: true})
-			}
-			extendRuns(end, AllocationRun{})
-		}
-		extendRuns(denseEnd, AllocationRun{HasData: true})
-		for ; len(visible) > 0 && visible[0].block < end; visible = visible[1:] {
-			extendZeroRuns(visible[0].block)
-			extendRuns(visible[0].block+1, AllocationRun{HasData: true})
-		}
-		extendZeroRuns(end)
+		extendRuns(end, false)
 		return nil
 	})
 	return runs, err

@@ -357,8 +357,7 @@ func TestOverwriteOfBaseBlockIsGrowthInItsSource(t *testing.T) {
 		oldest      Sequence
 	}{{BlockSizeBytes, 0}, {0, 1}} {
 		growthBytes, growthErr := s.EstimateGrowthBytes(2, overwrite, nil, 1)
-		replaced, err := s.FindReplacedVersions(2, 1, 0, 1, 1)
-		oldest := replaced.OldestSequence
+		oldest, err := s.FindOldestSequence(2, 1, 0, 1, 1)
 		requireNoError(t, errors.Join(growthErr, err))
 		if growthBytes != expected.growthBytes || oldest != expected.oldest {
 			t.Fatalf("growthBytes=%d oldest=%d, expected %+v", growthBytes, oldest, expected)

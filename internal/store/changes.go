@@ -73,7 +73,7 @@ func listChanges(view *replicaView, span Range, volume VolumeID, blocks index.Ra
 			continue
 		}
 		if layout.zeroStart < layout.zeroEnd {
-			tailVersions = append(tailVersions, e.makeZeroRun(layout))
+			tailVersions = append(tailVersions, index.MakeZeroRun(layout.zeroStart, layout.zeroEnd, e.sequence))
 		}
 		for dataIndex := range int(layout.countDataBlocks()) {
 			reference := e.getBlockSource(dataIndex).BlockReference

@@ -21,7 +21,7 @@ var fixtureScrubProgress = ScrubProgress{StartUnixNanoseconds: 1e18, ReadBytes: 
 
 func getFixturePath(version int) string { return fmt.Sprintf("testdata/format-%d.zip", version) }
 
-// writeFixture saves a killed store with receipts, snapshots, zeroed and provisioned blocks, reused slots, buffered
+// writeFixture saves a killed store with receipts, snapshots, zeroed blocks, reused slots, buffered
 // updates, an archive, metadata, a scrub's progress, bases, a log to replay and a frame copy.
 func writeFixture(t *testing.T) {
 	directory, random := t.TempDir(), rand.New(rand.NewPCG(1, 1))
@@ -43,9 +43,6 @@ func writeFixture(t *testing.T) {
 		foldRecord(s, KindWrite, 100*block+10, 3)
 		settleStore(t, s)
 	}
-	foldRecord(s, KindProvision, 2*fixtureBlockCount, 100)
-	settleStore(t, s)
-	foldRecord(s, KindProvision, 500, 2) // It stays in a buffer.
 	for block := range uint64(6) {
 		appendRecord(s, 1, KindWrite, 7*block, 2)
 	}
@@ -109,8 +106,6 @@ func TestFixtureOfFormat2OpensWhole(t *testing.T) { checkFixture(t, 2) }
 
 func TestFixtureOfFormat3OpensWhole(t *testing.T) { checkFixture(t, 3) }
 
-func TestFixtureOfFormat4OpensWhole(t *testing.T) { checkFixture(t, 4) }
-
 func checkFixture(t *testing.T, version int) {
 	filesystem, expected := loadFixtureStore(t, version)
 	s := openStore(t, Options{Filesystem: filesystem, Directory: testDirectory, CapacityBytes: fixtureCapacityBytes})
@@ -121,10 +116,6 @@ func checkFixture(t *testing.T, version int) {
 		if actual := s.HasBase(group); version >= 4 && actual != expected {
 			t.Errorf("HasBase(%d) is %t, expected %t", group, actual, expected)
 		}
-	}
-	// The log adds a record with three whole blocks.
-	if actual, _, err := s.MeasureProvisionedBytes(1); err != nil || version >= 5 && actual.MaxBytes != 105*BlockSizeBytes {
-		t.Errorf("provisioned=%+v err=%v, expected 105 blocks", actual, err)
 	}
 	checkAccounting(t, s)
 	requireReceipts(t, s, 1, 1, 2, 3)

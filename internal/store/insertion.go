@@ -21,7 +21,7 @@ func (s *Store) insertEntry(r *replica, e *entry) {
 	s.index.InsertBlocks(t, layout.start, e.sequence, e.blocks[:headCount])
 	s.index.InsertBlocks(t, layout.zeroEnd, e.sequence, e.blocks[headCount:])
 	if layout.zeroStart < layout.zeroEnd {
-		s.index.InsertZeroRun(t, e.makeZeroRun(layout))
+		s.index.InsertZeroRun(t, index.MakeZeroRun(layout.zeroStart, layout.zeroEnd, e.sequence))
 	}
 }
 

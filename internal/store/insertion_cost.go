@@ -4,10 +4,10 @@ import "github.com/epochvol/epochvol/internal/store/index"
 
 // VersionExtent is a Version without its data.
 type VersionExtent struct {
-	Volume                 VolumeID
-	Blocks                 BlockRange
-	Sequence               Sequence
-	HasData, IsProvisioned bool
+	Volume   VolumeID
+	Blocks   BlockRange
+	Sequence Sequence
+	HasData  bool
 }
 
 // ListExtents returns the extent of each of versions.
@@ -15,7 +15,7 @@ func ListExtents(versions []Version) []VersionExtent {
 	extents := make([]VersionExtent, len(versions))
 	for versionIndex, v := range versions {
 		blocks := index.MakeRange(v.Block, v.Block+v.BlockCount)
-		extents[versionIndex] = VersionExtent{v.Volume, blocks, v.Sequence, len(v.Checksums) > 0, v.IsProvisioned}
+		extents[versionIndex] = VersionExtent{v.Volume, blocks, v.Sequence, len(v.Checksums) > 0}
 	}
 	return extents
 }
@@ -32,21 +32,12 @@ func (s *Store) ScanExtents(group GroupID, r Range, cursor Cursor, maxBytes int)
 // EstimateInsertionBytes returns by how much the versions of extents, one result of ScanExtents, would
 // change the live bytes of a replica that retains only the states at the sorted pins. It omits the tail.
 func (s *Store) EstimateInsertionBytes(group GroupID, extents []VersionExtent, pins []Sequence) (int64, error) {
-	return s.estimateInsertion(group, extents, pins, false)
-}
-
-// EstimateInsertionWithClaims is EstimateInsertionBytes, but counts each provisioned block like one of data.
-func (s *Store) EstimateInsertionWithClaims(group GroupID, extents []VersionExtent, pins []Sequence) (int64, error) {
-	return s.estimateInsertion(group, extents, pins, true)
-}
-
-func (s *Store) estimateInsertion(group GroupID, extents []VersionExtent, pins []Sequence, countsClaims bool) (int64, error) {
 	var blockCount int64
 	for extentIndex, extent := range extents {
 		// A block's versions are adjacent, newest first. So only an extent's first blocks can have a
 		// newer version in extents, and only its last blocks an older one.
 		for blocks := extent.Blocks; blocks.Start < blocks.End; {
-			part := insertedPart{VersionExtent: extent, nextSequence: maxSequence, countsClaims: countsClaims}
+			part := insertedPart{VersionExtent: extent, nextSequence: maxSequence}
 			part.Blocks = blocks
 			hasOlder := extentIndex+1 < len(extents) && extents[extentIndex+1].containsBlock(extent.Volume, blocks.End-1)
 			if extentIndex > 0 && extents[extentIndex-1].containsBlock(extent.Volume, blocks.Start) {
@@ -78,8 +69,6 @@ type insertedPart struct {
 	nextSequence Sequence
 	// Only the oldest version in the insertion counts the replica's versions that are freed.
 	isOldest bool
-	// countsClaims includes the provisioned blocks.
-	countsClaims bool
 }
 
 // isRetained reports whether pins keep the version of sequence that nextSequence overwrites.
@@ -89,7 +78,7 @@ func isRetained(pins []Sequence, sequence, nextSequence Sequence) bool {
 
 // countInsertedBlocks returns the blocks of data that inserted adds, minus those that are freed in its range.
 func (s *Store) countInsertedBlocks(group GroupID, inserted insertedPart, pins []Sequence) (count int64, err error) {
-	if inserted.HasData || inserted.countsClaims && inserted.IsProvisioned && inserted.nextSequence == maxSequence {
+	if inserted.HasData {
 		count = int64(inserted.Blocks.End - inserted.Blocks.Start)
 	}
 	walk := index.Walk{Blocks: inserted.Blocks}
@@ -98,9 +87,6 @@ func (s *Store) countInsertedBlocks(group GroupID, inserted insertedPart, pins [
 			held := index.GetFirstExtent(versions)
 			versions = versions[len(held):]
 			count -= countDiscardedBlocks(held, inserted, pins)
-			if inserted.countsClaims {
-				count += countInsertedClaims(held, inserted)
-			}
 		}
 		return bounds.End
 	}

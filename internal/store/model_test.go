@@ -83,17 +83,16 @@ func (r *modelReplica) cutReplica(sequence Sequence, archive Epoch) {
 
 // blockVersion is one block of a version. value is 0 for a zeroed block.
 type blockVersion struct {
-	volume        VolumeID
-	block         uint64
-	sequence      Sequence
-	value         uint64
-	checksum      uint32
-	isProvisioned bool
+	volume   VolumeID
+	block    uint64
+	sequence Sequence
+	value    uint64
+	checksum uint32
 }
 
 func splitVersion(version Version) (blocks []blockVersion) {
 	for index := range min(version.BlockCount, modelBlockCount-min(version.Block, modelBlockCount)) {
-		block := blockVersion{volume: version.Volume, block: version.Block + index, sequence: version.Sequence, isProvisioned: version.IsProvisioned}
+		block := blockVersion{volume: version.Volume, block: version.Block + index, sequence: version.Sequence}
 		if version.Data != nil {
 			block.value, block.checksum = codec.ByteOrder.Uint64(version.Data[index*BlockSizeBytes:]), version.Checksums[index]
 		}
@@ -164,9 +163,6 @@ func generateRecord(random *rand.Rand, sequence Sequence) *Record {
 		record.Kind, record.Length = KindMarker, 0
 	case choice < 16:
 		record.Offset %= 4 * BlockSizeBytes
-	}
-	if record.Kind == KindZero && record.UnixNanoseconds%2 == 0 {
-		record.Kind = KindProvision
 	}
 	record.Length = min(record.Length, volumeBytes-record.Offset)
 	return fillRecord(record, random.Uint64()|1<<20)
@@ -356,20 +352,15 @@ func (r *modelReplica) checkVolume(t testing.TB, s *Store, group GroupID, volume
 		data, err = s.ReadBlocks(group, volume, start, modelBlockCount-start, at)
 	}
 	requireNoError(t, err)
-	var hasData, isProvisioned []bool
+	var hasData []bool
 	for block := start; block < modelBlockCount; block = start + uint64(len(hasData)) {
 		runs, err := s.GetAllocation(group, volume, block, modelBlockCount-block, at)
 		requireNoError(t, err)
 		for _, run := range runs {
 			hasData = append(hasData, slices.Repeat([]bool{run.HasData}, int(run.BlockCount))...)
-			isProvisioned = append(isProvisioned, slices.Repeat([]bool{run.IsProvisioned}, int(run.BlockCount))...)
 		}
 	}
 	for index, block := range expected[start:] {
-		// An earlier state may omit the provisioned blocks that only its pin retains.
-		if isProvisioned[index] != block.isProvisioned && (isProvisioned[index] || at >= s.GetReplica(group).Horizon) {
-			t.Fatalf("group=%d volume=%d at=%d: isProvisioned=%t, expected %+v", group, volume, at, isProvisioned[index], block)
-		}
 		actual := getBlockData(data, index)
 		if codec.ByteOrder.Uint64(actual) != block.value || !bytes.Equal(actual[8:], actual[:BlockSizeBytes-8]) || hasData[index] != (block.value != 0) {
 			t.Fatalf("group=%d volume=%d block=%d at=%d: value=%x hasData=%t, expected %+v", group, volume, start+uint64(index), at, actual[:8], hasData[index], block)
@@ -392,7 +383,6 @@ func (r *modelReplica) checkVolume(t testing.TB, s *Store, group GroupID, volume
 }
 
 func checkVersion(t testing.TB, s *Store, group GroupID, block blockVersion) {
-	block.isProvisioned = false // ReadVersion serves repairs, which replace only data.
 	t.Helper()
 	if block.sequence != 0 {
 		version, err := s.ReadVersion(group, block.volume, block.block, block.sequence)

@@ -164,9 +164,6 @@ func newVersionEntry(group GroupID, version Version) *entry {
 	}
 	if len(version.Data) == 0 {
 		record.Kind = KindZero
-		if version.IsProvisioned {
-			record.Kind = KindProvision
-		}
 	}
 	return newCheckedEntry(group, record)
 }

@@ -35,11 +35,8 @@ const (
 	KindZeroTail
 	// KindZeroEdges is the same for both, so it has no Data.
 	KindZeroEdges
-	// KindProvision is KindZero, but the zeroed blocks keep a claim to space (provisioning.go).
-	// The five kinds before it have an EdgeUnchanged, and come from GetZeroingKind.
-	KindProvision = KindZeroEdges + 6
-	// MaxRecordKind is the highest valid kind.
-	MaxRecordKind = KindProvision
+	// MaxRecordKind is the highest valid kind. The last five have an EdgeUnchanged, and come from GetZeroingKind.
+	MaxRecordKind = KindZeroEdges + 5
 )
 
 // EdgeEffect is what a zeroing does to its first or last block, if it covers that in part.
@@ -114,8 +111,6 @@ type Version struct {
 	// Data and Checksums are nil if the blocks were zeroed.
 	Data      []byte
 	Checksums []uint32
-	// IsProvisioned means that a record of KindProvision has zeroed the blocks.
-	IsProvisioned bool
 }
 
 // Range is the sequences (Start, End]. It is empty if Start equals End.
@@ -137,10 +132,7 @@ func (r *Record) AppendVersions(versions []Version) []Version {
 		appendData(layout.start, 0, headCount)
 	}
 	if zeroCount := layout.zeroEnd - layout.zeroStart; zeroCount > 0 {
-		versions = append(versions, Version{
-			Volume: r.Volume, Block: layout.zeroStart, BlockCount: zeroCount, Sequence: r.Sequence,
-			IsProvisioned: r.Kind == KindProvision,
-		})
+		versions = append(versions, Version{Volume: r.Volume, Block: layout.zeroStart, BlockCount: zeroCount, Sequence: r.Sequence})
 	}
 	if layout.zeroEnd < layout.end {
 		appendData(layout.zeroEnd, headCount, layout.end-layout.zeroEnd)

@@ -149,9 +149,7 @@ func (v *versionScan) addVersion(found index.Version) {
 	}
 	if last == nil || last.Volume != v.cursor.Volume || last.Sequence != found.Sequence ||
 		last.Block+last.BlockCount != found.Block || (last.Checksums != nil) != found.HasData() {
-		v.versions = append(v.versions, Version{
-			Volume: v.cursor.Volume, Block: found.Block, Sequence: found.Sequence, IsProvisioned: found.IsProvisioned(),
-		})
+		v.versions = append(v.versions, Version{Volume: v.cursor.Volume, Block: found.Block, Sequence: found.Sequence})
 		last = &v.versions[len(v.versions)-1]
 		v.remainingBytes -= mutationOverheadBytes
 	}

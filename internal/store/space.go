@@ -116,8 +116,6 @@ type spaceGauges struct {
 	isIdle, hasSmallCommits, isLogSegmentHalfFull atomic.Bool
 	// isRebuilding is the result of isRebuildingBitmaps.
 	isRebuilding atomic.Bool
-	// hasProvisionedBlocks means that the index has a provisioned run.
-	hasProvisionedBlocks atomic.Bool
 	// hasReuseTargets is false if reserveTarget would find none.
 	hasReuseTargets atomic.Bool
 }
@@ -260,8 +258,6 @@ func (s *Store) publishSpaceGauges() {
 	s.space.liveBytes.Store(s.applied.liveBytes + s.index.GetDirtyBytes())
 	s.space.indexBytes.Store(s.applied.indexBytes + s.index.GetDirtyBytes())
 	s.space.pendingBytes.Store(s.getPendingBytes())
-	counts := s.index.GetCounts()
-	s.space.hasProvisionedBlocks.Store(counts.HasProvisionedBlocks())
 	s.space.reservedCount.Store(s.countReservedSegments())
 	s.space.checkpointSegmentCount.Store(s.countCheckpointSegments(0))
 	s.publishDeficits()

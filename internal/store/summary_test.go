@@ -127,13 +127,13 @@ func TestAllocationOfDenseVolumeReadsFewPages(t *testing.T) {
 			t.Fatalf("at=%d: runs=%v err=%v, expected them to start with %v", at, runs, err, expected)
 		}
 	}
-	if requireRuns(maxSequence, AllocationRun{BlockCount: blockCount - 5, HasData: true}, AllocationRun{BlockCount: 5, HasData: false}); readCount > 10 {
+	if requireRuns(maxSequence, AllocationRun{blockCount - 5, true}, AllocationRun{5, false}); readCount > 10 {
 		t.Fatalf("readCount=%d, expected one path of the tree", readCount)
 	}
 	trim := appendRecord(s, 1, KindZero, 4000, 3)
-	requireRuns(trim.Sequence-1, AllocationRun{BlockCount: blockCount - 5, HasData: true})
-	requireRuns(trim.Sequence, AllocationRun{BlockCount: 3995, HasData: true}, AllocationRun{BlockCount: 3, HasData: false})
+	requireRuns(trim.Sequence-1, AllocationRun{blockCount - 5, true})
+	requireRuns(trim.Sequence, AllocationRun{3995, true}, AllocationRun{3, false})
 	s.SetHorizon(1, trim.Sequence)
 	settleStore(t, s)
-	requireRuns(trim.Sequence, AllocationRun{BlockCount: 3995, HasData: true}, AllocationRun{BlockCount: 3, HasData: false})
+	requireRuns(trim.Sequence, AllocationRun{3995, true}, AllocationRun{3, false})
 }

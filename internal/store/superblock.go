@@ -28,8 +28,7 @@ const (
 	// Version 3 adds the record kinds above KindMarker, and the log mark (log_mark.go). All data of
 	// version 2 is valid in it.
 	// Version 4 adds the frame copies (frame_copy.go). All data of version 3 is valid in it.
-	// Version 5 adds provisioned runs (provisioning.go). All data of version 4 is valid in it.
-	formatVersion       = 5
+	formatVersion       = 4
 	minFormatVersion    = 1
 	superblockFileName  = "superblock"
 	superblockMagic     = "epochvol"

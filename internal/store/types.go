@@ -54,10 +54,10 @@ type Usage struct {
 	CommitCount, CheckpointCount                  uint64
 }
 
-// AllocationRun is a run of blocks that all have data, are all provisioned, or are all unwritten or zeroed.
+// AllocationRun is a run of blocks that all have data, or that all are unwritten or zeroed.
 type AllocationRun struct {
-	BlockCount             uint64
-	HasData, IsProvisioned bool
+	BlockCount uint64
+	HasData    bool
 }
 
 // Cursor is where a scan continues. The zero value is the start. It is valid on any store.

@@ -39,36 +39,26 @@ func (s *Store) FindMaxVolumeID(group GroupID) (volume VolumeID) {
 	return volume
 }
 
-// ReplacedVersions describes what a write would replace.
-type ReplacedVersions struct {
-	// OldestSequence is the lowest sequence that has written or provisioned one of the blocks. It is 0 if one
-	// of them is a hole, or is data that a base needs. OldestDataSequence omits the provisioned blocks.
-	OldestSequence, OldestDataSequence Sequence
-	HasProvisionedBlocks               bool
-}
-
-// FindReplacedVersions describes the blocks as of the sequence at, which is as in ReadBlocks.
-func (s *Store) FindReplacedVersions(group GroupID, volume VolumeID, block, blockCount uint64, at Sequence) (ReplacedVersions, error) {
+// FindOldestSequence returns the lowest sequence that has written one of the blocks as of the
+// sequence at, or 0 if one of them has no data, or is a version that a base needs. at is as in
+// ReadBlocks.
+func (s *Store) FindOldestSequence(group GroupID, volume VolumeID, block, blockCount uint64, at Sequence) (Sequence, error) {
 	blocks, err := checkBlockRange(block, blockCount)
 	if err != nil {
-		return ReplacedVersions{}, err
+		return 0, err
 	}
-	dataCount, oldest := uint64(0), maxSequence
+	nextBlock, oldest := block, maxSequence
 	err = s.visitVisibleBlocks(group, volume, blocks, at, func(found visibleBlock) bool {
-		dataCount, oldest = dataCount+1, min(oldest, found.sequence)
-		return true
+		isNext := found.block == nextBlock
+		if isNext {
+			nextBlock, oldest = nextBlock+1, min(oldest, found.sequence)
+		}
+		return isNext
 	})
-	switch {
-	case err != nil || oldest <= s.getLastBasePin(group):
-		return ReplacedVersions{}, err
-	case dataCount == blockCount:
-		return ReplacedVersions{oldest, oldest, false}, nil
+	if nextBlock < blocks.End || oldest <= s.getLastBasePin(group) {
+		return 0, err
 	}
-	provisionedCount, oldestProvisioning, err := s.countProvisionedBlocks(group, volume, blocks, at)
-	if err != nil || dataCount+provisionedCount < blockCount {
-		return ReplacedVersions{}, err
-	}
-	return ReplacedVersions{min(oldest, oldestProvisioning), oldest, true}, nil
+	return oldest, err
 }
 
 // GetUsableBytes returns Usage.UsableBytes.

@@ -14,22 +14,17 @@ const (
 	unchargedVersionCount = 3
 )
 
-// HasData reports whether any of blocks has data or is provisioned at the sequence at, which is as in ReadBlocks.
+// HasData reports whether any of blocks has data at the sequence at, which is as in ReadBlocks.
 func (s *Store) HasData(group GroupID, volume VolumeID, blocks BlockRange, at Sequence) (hasData bool, err error) {
 	err = s.visitVisibleBlocks(group, volume, blocks, at, func(visibleBlock) bool {
 		hasData = true
 		return false
 	})
-	if hasData || err != nil {
-		return hasData, err
-	}
-	provisionedCount, _, err := s.countProvisionedBlocks(group, volume, blocks, at)
-	return provisionedCount > 0, err
+	return hasData, err
 }
 
 // EstimateGrowthBytes returns by how much record would change the live bytes, if it followed the
 // sequence at in a replica with pins. The result is negative if record frees space.
-// A replaced provisioned block counts as freed. CountProvisioningBytes has what record provisions.
 func (s *Store) EstimateGrowthBytes(group GroupID, record Record, pins []Sequence, at Sequence) (int64, error) {
 	layout, lastPin := computeLayout(record.Kind, record.Offset, record.Length), Sequence(0)
 	if len(pins) > 0 {
@@ -49,14 +44,6 @@ func (s *Store) EstimateGrowthBytes(group GroupID, record Record, pins []Sequenc
 		}
 		return true
 	})
-	if err != nil {
-		return 0, err
-	}
-	provisionedCount, _, err := s.countProvisionedBlocks(group, record.Volume, index.MakeRange(layout.start, layout.end), at)
-	growthBytes -= int64(provisionedCount * BlockSizeBytes)
-	if provisionedCount > 0 {
-		versionCount -= unchargedVersionCount
-	}
 	// The run beside a replaced block is not bounded by the data, so it leaves the overshoot to overwrites.
 	if layout.countDataBlocks() > 0 && growthBytes <= 0 && s.GetUsage().LiveBytes < s.GetUsableBytes() {
 		versionCount -= unchargedVersionCount

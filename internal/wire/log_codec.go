@@ -68,8 +68,7 @@ func (s *FollowerSpace) appendIntegers(buffer []byte) []byte {
 	buffer = appendInteger(buffer, 8, protowire.EncodeBool(s.HasSeveralTenants))
 	buffer = appendInteger(buffer, 10, s.OverwriteBytes)
 	buffer = appendInteger(buffer, 500, s.WitnessOverwriteBytes)
-	buffer = appendInteger(buffer, 501, protowire.EncodeBool(s.IsEvictingOnlyCopies))
-	return appendInteger(buffer, 900, s.OtherProvisionedBytes)
+	return appendInteger(buffer, 501, protowire.EncodeBool(s.IsEvictingOnlyCopies))
 }
 
 func appendInteger(buffer []byte, number protowire.Number, value uint64) []byte {
@@ -186,7 +185,6 @@ func (s *FollowerSpace) decodeIntegers(data []byte) bool {
 	s.UsableBytes, s.LiveBytes = r.readInteger(6), r.readInteger(7)
 	s.HasSeveralTenants, s.OverwriteBytes = r.readInteger(8) != 0, r.readInteger(10)
 	s.WitnessOverwriteBytes, s.IsEvictingOnlyCopies = r.readInteger(500), r.readInteger(501) != 0
-	s.OtherProvisionedBytes = r.readInteger(900)
 	return r.isAtEnd()
 }
 

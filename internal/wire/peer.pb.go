@@ -41,8 +41,6 @@ const (
 	// The cursor's block in the state at sequence `through`, after a repair if necessary. None if no replica of the
 	// group has a good copy, and an error while one that may have it does not answer.
 	SourceOperation_SOURCE_OPERATION_SNAPSHOT_BLOCK SourceOperation = 8
-	// Holds `held_bytes` for the first record above `after` that provisions blocks. Since cluster format 5.
-	SourceOperation_SOURCE_OPERATION_HOLD_SPACE SourceOperation = 9
 )
 
 // Enum value maps for SourceOperation.
@@ -55,7 +53,6 @@ var (
 		4: "SOURCE_OPERATION_UNPIN",
 		5: "SOURCE_OPERATION_ARCHIVE",
 		8: "SOURCE_OPERATION_SNAPSHOT_BLOCK",
-		9: "SOURCE_OPERATION_HOLD_SPACE",
 	}
 	SourceOperation_value = map[string]int32{
 		"SOURCE_OPERATION_SCAN":           0,
@@ -65,7 +62,6 @@ var (
 		"SOURCE_OPERATION_UNPIN":          4,
 		"SOURCE_OPERATION_ARCHIVE":        5,
 		"SOURCE_OPERATION_SNAPSHOT_BLOCK": 8,
-		"SOURCE_OPERATION_HOLD_SPACE":     9,
 	}
 )
 
@@ -1308,10 +1304,8 @@ type FollowerSpace struct {
 	WitnessOverwriteBytes uint64 `protobuf:"varint,500,opt,name=witness_overwrite_bytes,json=witnessOverwriteBytes,proto3" json:"witness_overwrite_bytes,omitempty"`
 	// The store awaits no release of overwritten versions, so is_evicting delays no overwrite.
 	IsEvictingOnlyCopies bool `protobuf:"varint,501,opt,name=is_evicting_only_copies,json=isEvictingOnlyCopies,proto3" json:"is_evicting_only_copies,omitempty"`
-	// The provisioned blocks that the other fields ignore, since evictions would make room for them.
-	OtherProvisionedBytes uint64 `protobuf:"varint,900,opt,name=other_provisioned_bytes,json=otherProvisionedBytes,proto3" json:"other_provisioned_bytes,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *FollowerSpace) Reset() {
@@ -1426,13 +1420,6 @@ func (x *FollowerSpace) GetIsEvictingOnlyCopies() bool {
 		return x.IsEvictingOnlyCopies
 	}
 	return false
-}
-
-func (x *FollowerSpace) GetOtherProvisionedBytes() uint64 {
-	if x != nil {
-		return x.OtherProvisionedBytes
-	}
-	return 0
 }
 
 // The part of a store's recent growth that either a tenant or a group has caused.
@@ -2166,10 +2153,8 @@ type SourceRequest struct {
 	KnownBlockDigests []byte `protobuf:"bytes,640,opt,name=known_block_digests,json=knownBlockDigests,proto3" json:"known_block_digests,omitempty"`
 	// The reply may omit the blocks that this session's requests have named.
 	AcceptsOmittedBlocks bool `protobuf:"varint,641,opt,name=accepts_omitted_blocks,json=acceptsOmittedBlocks,proto3" json:"accepts_omitted_blocks,omitempty"`
-	// For SOURCE_OPERATION_HOLD_SPACE. 0 releases the space.
-	HeldBytes     uint64 `protobuf:"varint,900,opt,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SourceRequest) Reset() {
@@ -2335,13 +2320,6 @@ func (x *SourceRequest) GetAcceptsOmittedBlocks() bool {
 	return false
 }
 
-func (x *SourceRequest) GetHeldBytes() uint64 {
-	if x != nil {
-		return x.HeldBytes
-	}
-	return 0
-}
-
 // The blocks that a reply's payload lacks.
 type OmittedBlocks struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2413,9 +2391,7 @@ type BlockVersion struct {
 	BlockCount uint64                 `protobuf:"varint,3,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
 	Sequence   uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Empty for zeroed blocks. The data is in the message's payload.
-	Checksums []uint32 `protobuf:"fixed32,5,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
-	// The zeroed blocks keep a claim to space. Since cluster format 5.
-	IsProvisioned bool `protobuf:"varint,6,opt,name=is_provisioned,json=isProvisioned,proto3" json:"is_provisioned,omitempty"`
+	Checksums     []uint32 `protobuf:"fixed32,5,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2485,13 +2461,6 @@ func (x *BlockVersion) GetChecksums() []uint32 {
 	return nil
 }
 
-func (x *BlockVersion) GetIsProvisioned() bool {
-	if x != nil {
-		return x.IsProvisioned
-	}
-	return false
-}
-
 // A witness backfills its gaps above `start`, if they fit in its store.
 type WitnessBackfill struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2548,14 +2517,12 @@ func (x *WitnessBackfill) GetMustShrink() bool {
 
 // A BlockVersion without its data.
 type VersionExtent struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Volume     uint32                 `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`
-	Block      uint64                 `protobuf:"varint,2,opt,name=block,proto3" json:"block,omitempty"`
-	BlockCount uint64                 `protobuf:"varint,3,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
-	Sequence   uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	HasData    bool                   `protobuf:"varint,5,opt,name=has_data,json=hasData,proto3" json:"has_data,omitempty"`
-	// As in BlockVersion.
-	IsProvisioned bool `protobuf:"varint,6,opt,name=is_provisioned,json=isProvisioned,proto3" json:"is_provisioned,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Volume        uint32                 `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	Block         uint64                 `protobuf:"varint,2,opt,name=block,proto3" json:"block,omitempty"`
+	BlockCount    uint64                 `protobuf:"varint,3,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	HasData       bool                   `protobuf:"varint,5,opt,name=has_data,json=hasData,proto3" json:"has_data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2625,20 +2592,11 @@ func (x *VersionExtent) GetHasData() bool {
 	return false
 }
 
-func (x *VersionExtent) GetIsProvisioned() bool {
-	if x != nil {
-		return x.IsProvisioned
-	}
-	return false
-}
-
 type SourceReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestNumber uint64                 `protobuf:"varint,1,opt,name=request_number,json=requestNumber,proto3" json:"request_number,omitempty"`
 	Error         string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	// The result of SOURCE_OPERATION_HOLD_SPACE.
-	IsSpaceHeld bool            `protobuf:"varint,900,opt,name=is_space_held,json=isSpaceHeld,proto3" json:"is_space_held,omitempty"`
-	Versions    []*BlockVersion `protobuf:"bytes,3,rep,name=versions,proto3" json:"versions,omitempty"`
+	Versions      []*BlockVersion        `protobuf:"bytes,3,rep,name=versions,proto3" json:"versions,omitempty"`
 	// Whole records, one in each fragment.
 	Records      *LogBatch `protobuf:"bytes,4,opt,name=records,proto3" json:"records,omitempty"`
 	CursorVolume uint32    `protobuf:"varint,5,opt,name=cursor_volume,json=cursorVolume,proto3" json:"cursor_volume,omitempty"`
@@ -2713,13 +2671,6 @@ func (x *SourceReply) GetError() string {
 		return x.Error
 	}
 	return ""
-}
-
-func (x *SourceReply) GetIsSpaceHeld() bool {
-	if x != nil {
-		return x.IsSpaceHeld
-	}
-	return false
 }
 
 func (x *SourceReply) GetVersions() []*BlockVersion {
@@ -3320,7 +3271,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0ffollower_number\x18\x03 \x01(\x04R\x0efollowerNumber\":\n" +
 	"\bForkList\x12.\n" +
-	"\x05forks\x18\x01 \x03(\v2\x18.epochvol.wire.GroupForkR\x05forks\"\xd3\x04\n" +
+	"\x05forks\x18\x01 \x03(\v2\x18.epochvol.wire.GroupForkR\x05forks\"\x9a\x04\n" +
 	"\rFollowerSpace\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x01 \x01(\x04R\tfreeBytes\x12'\n" +
@@ -3337,8 +3288,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x0foverwrite_bytes\x18\n" +
 	" \x01(\x04R\x0eoverwriteBytes\x127\n" +
 	"\x17witness_overwrite_bytes\x18\xf4\x03 \x01(\x04R\x15witnessOverwriteBytes\x126\n" +
-	"\x17is_evicting_only_copies\x18\xf5\x03 \x01(\bR\x14isEvictingOnlyCopies\x127\n" +
-	"\x17other_provisioned_bytes\x18\x84\a \x01(\x04R\x15otherProvisionedBytes\"V\n" +
+	"\x17is_evicting_only_copies\x18\xf5\x03 \x01(\bR\x14isEvictingOnlyCopies\"V\n" +
 	"\vGrowthShare\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x14\n" +
@@ -3402,7 +3352,7 @@ const file_peer_proto_rawDesc = "" +
 	"\rheld_prefixes\x18\xaa\x01 \x03(\v2\x1b.epochvol.wire.RecordPrefixR\fheldPrefixes\x122\n" +
 	"\x05space\x18\x03 \x01(\v2\x1c.epochvol.wire.FollowerSpaceR\x05space\x12)\n" +
 	"\x10hold_nanoseconds\x18\x06 \x01(\x03R\x0fholdNanoseconds\x12)\n" +
-	"\x10is_fetching_tail\x18\xe0\x03 \x01(\bR\x0eisFetchingTail\"\xa8\x06\n" +
+	"\x10is_fetching_tail\x18\xe0\x03 \x01(\bR\x0eisFetchingTail\"\x88\x06\n" +
 	"\rSourceRequest\x12%\n" +
 	"\x0erequest_number\x18\x01 \x01(\x04R\rrequestNumber\x12<\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1e.epochvol.wire.SourceOperationR\toperation\x12\x19\n" +
@@ -3426,39 +3376,34 @@ const file_peer_proto_rawDesc = "" +
 	"chunkIndex\x88\x01\x01\x12-\n" +
 	"\x12accepts_next_epoch\x18\xe0\x03 \x01(\bR\x10acceptsNextEpoch\x12/\n" +
 	"\x13known_block_digests\x18\x80\x05 \x01(\fR\x11knownBlockDigests\x125\n" +
-	"\x16accepts_omitted_blocks\x18\x81\x05 \x01(\bR\x14acceptsOmittedBlocks\x12\x1e\n" +
-	"\n" +
-	"held_bytes\x18\x84\a \x01(\x04R\theldBytesB\x10\n" +
+	"\x16accepts_omitted_blocks\x18\x81\x05 \x01(\bR\x14acceptsOmittedBlocksB\x10\n" +
 	"\x0e_record_offsetB\x0e\n" +
 	"\f_chunk_indexJ\x04\b\x0e\x10\x0f\"k\n" +
 	"\rOmittedBlocks\x12\x18\n" +
 	"\aindexes\x18\x01 \x03(\rR\aindexes\x12\x18\n" +
 	"\adigests\x18\x02 \x01(\fR\adigests\x12&\n" +
-	"\x0fis_record_piece\x18\x03 \x01(\bR\risRecordPiece\"\xc3\x01\n" +
+	"\x0fis_record_piece\x18\x03 \x01(\bR\risRecordPiece\"\x9c\x01\n" +
 	"\fBlockVersion\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\x04R\x05block\x12\x1f\n" +
 	"\vblock_count\x18\x03 \x01(\x04R\n" +
 	"blockCount\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1c\n" +
-	"\tchecksums\x18\x05 \x03(\aR\tchecksums\x12%\n" +
-	"\x0eis_provisioned\x18\x06 \x01(\bR\risProvisioned\"H\n" +
+	"\tchecksums\x18\x05 \x03(\aR\tchecksums\"H\n" +
 	"\x0fWitnessBackfill\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x1f\n" +
 	"\vmust_shrink\x18\x02 \x01(\bR\n" +
-	"mustShrink\"\xbc\x01\n" +
+	"mustShrink\"\x95\x01\n" +
 	"\rVersionExtent\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\x04R\x05block\x12\x1f\n" +
 	"\vblock_count\x18\x03 \x01(\x04R\n" +
 	"blockCount\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x19\n" +
-	"\bhas_data\x18\x05 \x01(\bR\ahasData\x12%\n" +
-	"\x0eis_provisioned\x18\x06 \x01(\bR\risProvisioned\"\x8e\a\n" +
+	"\bhas_data\x18\x05 \x01(\bR\ahasData\"\xe9\x06\n" +
 	"\vSourceReply\x12%\n" +
 	"\x0erequest_number\x18\x01 \x01(\x04R\rrequestNumber\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\x12#\n" +
-	"\ris_space_held\x18\x84\a \x01(\bR\visSpaceHeld\x127\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\x127\n" +
 	"\bversions\x18\x03 \x03(\v2\x1b.epochvol.wire.BlockVersionR\bversions\x121\n" +
 	"\arecords\x18\x04 \x01(\v2\x17.epochvol.wire.LogBatchR\arecords\x12#\n" +
 	"\rcursor_volume\x18\x05 \x01(\rR\fcursorVolume\x12!\n" +
@@ -3511,7 +3456,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x11fetch_nanoseconds\x18\x06 \x01(\x03R\x10fetchNanoseconds\"Y\n" +
 	"\x0eFinalReplyMark\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12,\n" +
-	"\x04mark\x18\x02 \x01(\v2\x18.epochvol.wire.ReplyMarkR\x04mark*\x8f\x02\n" +
+	"\x04mark\x18\x02 \x01(\v2\x18.epochvol.wire.ReplyMarkR\x04mark*\xee\x01\n" +
 	"\x0fSourceOperation\x12\x19\n" +
 	"\x15SOURCE_OPERATION_SCAN\x10\x00\x12\x1c\n" +
 	"\x18SOURCE_OPERATION_RECORDS\x10\x01\x12\x1b\n" +
@@ -3519,8 +3464,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x16SOURCE_OPERATION_BLOCK\x10\x03\x12\x1a\n" +
 	"\x16SOURCE_OPERATION_UNPIN\x10\x04\x12\x1c\n" +
 	"\x18SOURCE_OPERATION_ARCHIVE\x10\x05\x12#\n" +
-	"\x1fSOURCE_OPERATION_SNAPSHOT_BLOCK\x10\b\x12\x1f\n" +
-	"\x1bSOURCE_OPERATION_HOLD_SPACE\x10\t\"\x04\b\x06\x10\x06\"\x04\b\a\x10\aB,Z*github.com/epochvol/epochvol/internal/wireb\x06proto3"
+	"\x1fSOURCE_OPERATION_SNAPSHOT_BLOCK\x10\b\"\x04\b\x06\x10\x06\"\x04\b\a\x10\aB,Z*github.com/epochvol/epochvol/internal/wireb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once

@@ -59,8 +59,8 @@ All processes shared four cores with other tests, so the figures are lower bound
 Two ways into the second case could be removed:
 
 - A group that fits in its witness leaves a full standby, and other data then fills that witness. Refusing all such growth would end that, but would also refuse new data while a witness has ample room.
-- A full standby misses only overwrites, as during a restart. It could catch up in place, but it [unpins](full-standby-gives-up-its-state.md) only if the result fits below its limit. **This is an open bug**, and
-  `TestFullStandbyCatchesUpOnMissedOverwrites` is expected to fail. A fix must let the backfill and the live log of an unpinned standby use the space for overwrites. It also needs the owner's exact size under load,
+- A full standby misses only overwrites, as during a restart. It could catch up in place, but it [unpins](full-standby-gives-up-its-state.md) only if the result fits below its limit. That bug was [fixed later](full-standby-never-catches-up.md), as
+  `TestFullStandbyCatchesUpOnMissedOverwrites` shows. A fix had to let the backfill and the live log of an unpinned standby use the space for overwrites. It also needed the owner's exact size under load,
   since a standby that unpins and then stalls has no state of its own.
 
 | Reply in those cases | Why not |
@@ -75,9 +75,19 @@ Its answer is constant, because a snapshot or an outage can begin right after an
 
 ## NO_HOLE
 
-**How it showed.** A client provisioned 32 MiB with the flag, and another volume filled the cluster. Writes to the range got `ENOSPC`.
+**Not fixed.** `TestPreallocatedRangeIsWritableOnFullNodes` is marked as expected to fail. Storing blocks of zeros would now conform, but QEMU sets the flag unless it may unmap,
+so its zeroing would fill three copies and the WAN.
 
-**Cause.** The server accepted the flag and stored a hole.
+The design that would conform is a zeroed run with a flag, which counts toward the limits of the classes but takes no segment. A write to it is then an overwrite. It needs all of these:
+
+| Part | Reason |
+|---|---|
+| A record kind, a flag in the index's runs and in scanned versions, and a count in each summary | Every replica must keep the reservation through merges, restarts and backfills |
+| Its size in the tail, in the owner's pending bytes and in the estimates of copies | Those now count data. One request of 32 bytes can reserve 4 GiB, so a burst would overcommit a follower before its next report |
+| An exact count when the run replaces data or another reservation | The index finds that only at a merge. Until then, `blkdiscard -z` would double a volume's size and cause evictions |
+| A block status of zero without hole, also through proxies | The range must stay allocated |
+
+It would also make `blkdiscard -z` fail on a volume that is larger than its node's free space.
 
 ### Prototypes
 
@@ -90,30 +100,32 @@ Both designs were prototyped, without persistence, and discarded. Two nodes of 5
 | A reservation that counts as live data | 0.01 s, 4 of 8 copies evicted | Succeeds | 4 more evictions. Parallel requests took the nodes to 302%, since the prototype did not count them in flight |
 | A reservation that only limits admission, and evicts once data arrives | 0.01 s, no eviction | Succeeds | `ENOSPC` at once, no eviction |
 
-Stored zeros and the first reservation fail the requirement that QEMU's zeroing evicts no copy. The fix builds on the last design, and needs store and cluster format 5.
+Stored zeros and the first reservation fail the requirement that QEMU's zeroing evicts no copy. The last design meets it, and keeps FAST_ZERO true, so a fix is possible. Its prototype kept one counter in memory, and did not yet let a write use the reserved space. A real one needs every part of the table above, and therefore new formats of the store and of the messages, which 77829a80 could not read. It would also refuse the zeroing of a thin volume, which succeeds today.
 
-### The fix
+### A full attempt
 
-| Part | Code | Without it |
-|---|---|---|
-| A provisioned range is a zeroed run with a flag. Each summary counts the blocks whose newest version has it | `store/provisioning.go`, `index/summary.go` | Restarts, merges, snapshots and backfills would each need their own code |
-| Those blocks count toward each limit of growth, minus the copies that the node can evict. A write to them is an overwrite | `replication/provisioning.go` | Other data takes the space |
-| A run that has not reached a leaf counts as pending, so it delays a write and refuses none | The same | Zeroing over data counts twice until its merge |
-| The owner looks the range up, and charges only holes and data that a snapshot holds | `provisioning_admission.go` | A repeated request fails on a full node |
-| Each full copy holds the added bytes before the record gets a sequence. A remote one is not asked within the node's share of its reserve | The same | Two owners provision the same space of one standby |
-| Data and reservations of all copies stay below 96%. Beyond 97%, the node evicts a copy | `holdProvisioningSpace`, `evictOvercommittedCopy` | See the first two wrong guesses |
-| A remote copy's catch-up counts a filled reservation as freed | `EstimateInsertionWithClaims` | A full standby never catches up on writes to its own reservation |
-| A node that only reservations fill may take over | `isFullOnlyByProvisioning` | A mirror's copies stop being evictable when their owner falls silent, which could make the node full just then |
+The last design was then built in full, with store and cluster format 5. It passed its scenarios, random faults and a rolling upgrade from 77829a80. It is not part of the product, because of the cost and the cases below. Its code is commit 55865843, which was only compiled after its merge with the later fixes.
+
+| Part | Without it |
+|---|---|
+| A provisioned range is a zeroed run with a flag. Each summary counts the blocks whose newest version has it | Restarts, merges, snapshots and backfills would each need their own code |
+| Those blocks count toward each limit of growth, minus the copies that the node can evict. A write to them is an overwrite | Other data takes the space |
+| A run that has not reached a leaf counts as pending, so it delays a write and refuses none | Zeroing over data counts twice until its merge |
+| The owner looks the range up, and charges only holes and data that a snapshot holds | A repeated request fails on a full node |
+| Each full copy holds the added bytes before the record gets a sequence. A remote one is not asked within the node's share of its reserve | Two owners provision the same space of one standby |
+| Data and reservations of all copies stay below 96%. Beyond 97%, the node evicts a copy | See the first two wrong guesses |
+| A remote copy's catch-up counts a filled reservation as freed | A full standby never catches up on writes to its own reservation |
+| A node that only reservations fill may take over | A mirror's copies stop being evictable when their owner falls silent, which could make the node full just then |
 
 **Wrong guesses.**
 
 - The owner and the standby seemed to be enough, as in the prototype. Two volumes on two nodes of 218 MiB each provisioned 140 MiB. After a takeover, the volume that had not moved could write only 81 MiB of its range.
-- Holding the space on the mirror too seemed to repair that. But a reservation that counts on an evictable copy loses that space when the copy takes over. A zeroing can therefore have only two of three properties: it evicts nothing, it succeeds wherever a write would, and it survives a takeover. The fix gives up the second.
+- Holding the space on the mirror too seemed to repair that. But a reservation that counts on an evictable copy loses that space when the copy takes over. A zeroing can therefore have only two of three properties: it evicts nothing, it succeeds wherever a write would, and it survives a takeover. The attempt gave up the second.
 - A witness seemed to need no reservation. A synchronous volume's witness then refused writes to the range while the standby was down.
 - The group's size, which is measured once a second, seemed recent enough. A volume that filled its standby within that second left it for a witness without room for the reservation.
 - The prototype's table says that a thin volume gets `ENOSPC` at once. QEMU sends 32 MiB at a time, so the earlier requests succeed and keep their space.
 
-### Cost
+#### Cost
 
 Each figure is from real processes with round trips of 40 to 80 ms, on tmpfs and four cores of a machine with a load of about 60. Rows without a range are one run.
 
@@ -128,10 +140,8 @@ Each figure is from real processes with round trips of 40 to 80 ms, on tmpfs and
 A leaf's reference in memory grows from 48 to 56 bytes. A zeroing can fail where a write would evict a copy and succeed.
 Reservations can also stop new data after a takeover: with 70 MiB of data and 136 MiB reserved, a node of 218 MiB took every write to the range and none outside it.
 
-**What remains.**
+**What remained.**
 
 - A standby that was unreachable takes a reservation that it has no room for. To refuse it would leave the volume without a remote copy. Its node then refuses new data, and after a failover the range can get `ENOSPC` at 100%.
 - A trim of part of a block releases that whole block, as it does for a block of zeros.
 - The controller places a clone as if it inherited its source's reservations.
-
-**Tests.** `TestPreallocatedRangeIsWritableOnFullNodes` and `TestAttachmentForwardsProvisioning` use real processes. `test/simulation/provisioning_test.go` has the scenarios and the random faults, and the store's model tests include the flag.

@@ -42,8 +42,8 @@ func (c *testCluster) writeThroughDevice(name string, value byte) {
 	requireSuccess(c.t, device.FlushWrites())
 }
 
-// writeFixture stores every kind of record: plain, grouped, resized and recreated volumes, a snapshot, zeroed,
-// provisioned and partial blocks, a complete report with its lost write, an open report, a witness's range, receipts, a checkpoint
+// writeFixture stores every kind of record: plain, grouped, resized and recreated volumes, a snapshot, zeroed
+// and partial blocks, a complete report with its lost write, an open report, a witness's range, receipts, a checkpoint
 // and a log after it, an unfilled clone, and what checkVersion2Records lists.
 func writeFixture(t *testing.T, path string) {
 	c, dataDirectory := startFixtureCluster(t)
@@ -206,9 +206,6 @@ func checkFixture(t *testing.T, version int) {
 	c.runOnVolume("recreated", "read -P 9 0 1M")
 	c.runOnReadOnlyExport(c.getSnapshotURI("data", "first"),
 		"read -P 1 0 512", "read -P 2 512 1k", "read -P 1 1536 64000", "read -P 0 64k 64k", "read -P 1 128k 128k", "read -P 0 256k 768k")
-	if version >= 5 {
-		c.expectProvisionedExtent(c.getURI("data"), 64<<10, 64<<10)
-	}
 	if version <= 3 { // These releases accepted the snapshot's name without its ID.
 		plainURI, _, _ := strings.Cut(c.getSnapshotURI("data", "first"), "@")
 		c.runOnReadOnlyExport(plainURI, "read -P 2 512 1k")

@@ -3296,8 +3296,8 @@
   test: TestStarvedOwnerResumesWhileItsMirrorFetches
   edits:
     - file: internal/coordinator/promotion_trigger.go
-      old: "if search.lacksConfirmedWrites() {"
-      new: "if false {"
+      old: "if search.lacksConfirmedWrites() &&"
+      new: "if false &&"
 - name: unfinished-copy-promoted
   rule: The standby takes over if the local copy's fetch exceeds node_timeout
   test: TestStandbyTakesOverIfTheMirrorsFetchExceedsTheNodeTimeout
@@ -3441,13 +3441,20 @@
     - file: internal/coordinator/remote_hole.go
       old: " || c.hasLostRemoteStore(previous, previous.Owner.Region)"
       new: ""
+- name: prefix-flag-in-earlier-format
+  rule: No record has is_remote_prefix_whole while an earlier controller could fail to clear it
+  test: TestFlushWaitsForHoleThatPrecedesTheUpgrade
+  edits:
+    - file: internal/coordinator/remote_hole.go
+      old: "if !c.hasFormatVersion(4) {"
+      new: "if false {"
 - name: reset-precedes-record
   rule: The record clears is_remote_prefix_whole before a remote copy is reset
   test: TestRecordPrecedesResetOfDivergentStandby
   edits:
     - file: internal/replication/replica_reset.go
-      old: "if s.isMirror() {"
-      new: "if true {"
+      old: "if s.isMirror() || s.owner"
+      new: "if true || s.owner"
 - name: asynchronous-volume-waits-for-hole
   rule: An update to asynchronous mode ends the wait for a remote copy
   test: TestUpdateToAsynchronousModeEndsWaitForRemoteCopy
@@ -4067,8 +4074,8 @@
   test: TestFastestGrowthIsRefusedFirst
   edits:
     - file: internal/replication/growth_admission.go
-      old: "replaced.OldestDataSequence > g.getLastSnapshotPin()"
-      new: "true"
+      old: "oldestSequence > g.getLastSnapshotPin()"
+      new: "oldestSequence > 0"
 - name: reduction-needs-the-reserve
   rule: A zeroing that frees blocks may use a standby's space for overwrites
   test: TestUnalignedZeroingFreesSpaceBeyondTheUsableSpace
@@ -5030,7 +5037,7 @@
       old: "writeObservations(observedIndexes, m.addresses)"
       new: "writeObservations(observedIndexes, m.addresses[:len(m.options.Cluster.Controllers)])"
 - name: controller-starts-beside-unsupported-release
-  rule: A controller converts no records while a process of a release before 77829a80 runs
+  rule: A controller converts no records while a process of a release before 91abe14 runs
   package: ./test/e2e
   test: TestStoredDataOfEveryFormatOpensWhole
   edits:
@@ -5038,7 +5045,7 @@
       old: "return probes.Wait()"
       new: "return nil"
 - name: store-converted-before-controller-calls
-  rule: A node leaves the store of a release before 77829a80 unchanged until an upgraded controller calls
+  rule: A node leaves the store of a release before 91abe14 unchanged until an upgraded controller calls
   package: ./test/e2e
   test: TestStoredDataOfEveryFormatOpensWhole
   edits:
@@ -5537,8 +5544,8 @@
   test: TestFollowerAndThenOwnerFailWhileRegionIsDown
   edits:
     - file: internal/coordinator/reconciler/shared_region.go
-      old: "return !slices.ContainsFunc(p.cluster.ListActiveRegions(),"
-      new: "return false && !slices.ContainsFunc(p.cluster.ListActiveRegions(),"
+      old: "return p.Policy.MayShareRegion &&"
+      new: "return false &&"
 - name: mirror-copy-only-at-home
   rule: A failed-over volume gets a full mirror at once
   test: TestVolumeWithOneLocalCopyHasMirrorCopyUntilItsRegionReturns
@@ -6111,53 +6118,3 @@
     - file: internal/replication/transfer/repair.go
       old: "result.Horizon > 0"
       new: "true"
-- name: provisioned-blocks-limit-nothing
-  rule: Growth leaves the space of provisioned blocks
-  test: TestProvisionedBlocksKeepTheirSpace
-  edits:
-    - file: internal/replication/provisioning.go
-      old: "return s.ownerBytes + s.followerBytes"
-      new: "return 0"
-- name: backfill-drops-provisioning
-  rule: A backfill keeps a block provisioned
-  test: TestFullStandbyCatchesUpOnProvisionedBlocks
-  edits:
-    - file: internal/store/mutation.go
-      old: "if version.IsProvisioned {"
-      new: "if false {"
-- name: catch-up-ignores-provisioned-space
-  rule: A full standby's catch-up may use the space of the provisioned blocks that it writes
-  test: TestFullStandbyCatchesUpOnProvisionedBlocks
-  edits:
-    - file: internal/replication/transfer/fetch_space.go
-      old: "state.HoldsRemoteCopy && !state.IsSealed {"
-      new: "state.HoldsRemoteCopy && false {"
-- name: provisioning-asks-no-follower
-  rule: Each follower that can take over has room for a provisioning
-  test: TestProvisioningFitsOnTheMirrorAndSurvivesItsTakeover
-  edits:
-    - file: internal/replication/provisioning_admission.go
-      old: "isRefused || err == nil && !result.IsSpaceHeld"
-      new: "false && err == nil && !result.IsSpaceHeld"
-- name: provisioning-holds-no-space
-  rule: Concurrent provisionings cannot count on the same space
-  test: TestConcurrentProvisioningDoesNotOvercommitAStandby
-  edits:
-    - file: internal/replication/provisioning.go
-      old: "sizeBytes += s.holds[index].sizeBytes"
-      new: "_ = index"
-- name: overcommitted-mirror-stays
-  rule: A mirror's copy is evicted once data has taken the space of its provisioned blocks
-  test: TestDataEvictsAMirrorWhoseProvisionedBlocksNoLongerFit
-  edits:
-    - file: internal/replication/provisioning.go
-      old: "e.evictOvercommittedCopy(samples)"
-      new: "_ = samples"
-- name: provisioning-in-earlier-format
-  rule: No record provisions blocks while a node of 77829a80 could receive it
-  package: ./internal/replication
-  test: TestNoRecordProvisionsBeforeFormatVersion5
-  edits:
-    - file: internal/replication/provisioning_admission.go
-      old: "provisioningFormatVersion = 5"
-      new: "provisioningFormatVersion = 4"

@@ -22,15 +22,11 @@ const (
 )
 
 type clientState struct {
-	connections []*connection
-	lastWriteID uint32
-	// provisionsBlocks replaces some random writes by a write-zeroes with NO_HOLE.
-	provisionsBlocks bool
-	// hasProvisioned means that a client has submitted such a request.
-	hasProvisioned bool
-	lastSessionID  uint64
-	isStopped      bool
-	attachments    attachmentModel
+	connections   []*connection
+	lastWriteID   uint32
+	lastSessionID uint64
+	isStopped     bool
+	attachments   attachmentModel
 }
 
 // connection is one NBD connection. export is nil until the node has accepted it.
@@ -250,9 +246,6 @@ func (s *simulation) submitRandomRequest(c *connection) {
 		command = nbd.CommandRead
 	}
 	request := nbd.Request{Command: command, IsFUA: s.hasChance(15)}
-	if s.clients.provisionsBlocks && command == nbd.CommandWrite && s.hasChance(25) {
-		command, request.Command, request.ForbidsHole = nbd.CommandWriteZeroes, nbd.CommandWriteZeroes, true
-	}
 	if command != nbd.CommandFlush {
 		sectorCount, unit := int(c.export.GetInfo().SizeBytes/sectorBytes), chooseItem(s, blockSectorCount, blockSectorCount, 1)
 		first := s.random.IntN(chooseItem(s, sectorCount, 2*blockSectorCount)) / unit * unit
@@ -272,7 +265,6 @@ func (s *simulation) submitWrite(c *connection, block uint64) *operation {
 
 func (s *simulation) submitRequest(c *connection, request nbd.Request) *operation {
 	s.clients.lastWriteID++
-	s.clients.hasProvisioned = s.clients.hasProvisioned || request.ForbidsHole
 	o := &operation{connection: c, id: s.clients.lastWriteID, request: request, minSequence: c.epoch.acknowledged}
 	if request.Command == nbd.CommandWrite {
 		o.request.Data = make([]byte, request.Length)

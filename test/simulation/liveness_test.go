@@ -69,11 +69,6 @@ func (s *simulation) checkLiveness(task *eventloop.Task) {
 		s.forceBlockedGroups(task)
 		return s.checkStores()
 	})
-	if s.clients.hasProvisioned {
-		for _, g := range s.listLiveGroups() {
-			s.requireSameAllocation(g)
-		}
-	}
 	for _, n := range s.nodes {
 		for _, g := range s.groups {
 			n.instance.checkReplica(g)

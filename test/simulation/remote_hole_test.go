@@ -5,9 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/quorum"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -192,12 +195,18 @@ func TestDeletionDoesNotAnswerRequestsThatWaitForRemoteCopy(t *testing.T) {
 // The record has dropped the lost store before the upgrade, so nothing in it shows the loss.
 func TestFlushWaitsForHoleThatPrecedesTheUpgrade(t *testing.T) {
 	runScenarioInMode(t, "sync", 1, untilEnd, func(c *scenario) {
-		c.emptyStandby()
-		c.replaceRecord(c.group, func(next *wire.GroupRecord) { next.IsRemotePrefixWhole = false })
 		c.startUpgradeFrom(3)
-		c.waitUntilTrue("the records are converted", func() bool { return c.readClusterRecord().FormatVersion == 4 })
+		c.task.SleepFor(5 * time.Second)
+		next := proto.CloneOf(c.group.record)
+		next.Version, next.Revision, next.IsRemotePrefixWhole = next.Version+1, 0, false
+		change := quorum.Change{Key: quorum.GetGroupKey(next.Id), Value: wire.MarshalMessage(next)}
+		c.applyTransaction(c.quorum.leader, quorum.Transaction{Changes: []quorum.Change{change}})
+		if c.task.SleepFor(5 * time.Second); c.group.record.IsRemotePrefixWhole {
+			c.reportFailure("the record has is_remote_prefix_whole in format version 3")
+		}
+		c.emptyStandby()
 		c.quorum.outdatedControllers = nil
-		c.waitUntilEpoch(2)
+		c.waitUntilTrue("the format version rises", func() bool { return c.readClusterRecord().FormatVersion == 4 })
 		c.task.SleepFor(5 * time.Second)
 		c.requireWaitingFlush()
 		c.blockSessions(nil)

@@ -55,28 +55,7 @@ func runScenarioInMode(t *testing.T, mode string, nodesPerRegion int, regionTime
 
 // runScenarioSeed returns the first failure of script or of the simulation's checks.
 func runScenarioSeed(seed uint64, mode string, nodesPerRegion int, regionTimeout time.Duration, script func(*scenario)) error {
-	return runScenarioOn(newSimulation(seed, getTraceWriter()), mode, nodesPerRegion, regionTimeout, script)
-}
-
-// runSmallScenario gives each node a capacity that one group's volumes can fill.
-func runSmallScenario(t *testing.T, nodesPerRegion int, regionTimeout time.Duration, script func(*scenario)) {
-	runScenarioWithCapacity(t, "async", smallCapacityBytes, nodesPerRegion, regionTimeout, script)
-}
-
-func runScenarioWithCapacity(
-	t *testing.T, mode string, capacityBytes uint64, nodesPerRegion int, regionTimeout time.Duration, script func(*scenario),
-) {
-	t.Parallel()
-	for seed := range getScenarioSeedCount() {
-		s := newSimulation(seed, getTraceWriter())
-		s.capacityBytes = capacityBytes
-		if err := runScenarioOn(s, mode, nodesPerRegion, regionTimeout, script); err != nil {
-			t.Fatalf("seed %d failed %v", seed, err)
-		}
-	}
-}
-
-func runScenarioOn(s *simulation, mode string, nodesPerRegion int, regionTimeout time.Duration, script func(*scenario)) error {
+	s := newSimulation(seed, getTraceWriter())
 	s.nodesPerRegion, s.hasMirror, s.maxDiskLatency = nodesPerRegion, true, 10*time.Millisecond
 	s.timeouts.RegionTimeout, s.timeouts.NodeTimeout, s.timeouts.RebuildDelay = regionTimeout, time.Minute, untilEnd
 	return s.runScript(func(task *eventloop.Task) {

@@ -58,7 +58,6 @@ func (i *instance) observeSpaceReport(from *endpoint, data []byte) {
 }
 
 func (i *instance) isFullWith(addedBytes uint64) bool {
-	addedBytes += i.simulation.countProvisioningBytes(i.node)
 	return (i.store.GetClaimedBytes()+addedBytes)*100 >= i.store.GetUsableBytes()*minRefusalPercent
 }
 
@@ -110,9 +109,9 @@ func (i *instance) mayFindOverfull(n *node, o *operation) bool {
 
 // mayStoreInHole reports whether o covers a block that has had no data of its own at some time since its submission.
 // A trim or write-zeroes counts only if it covers a block in part: it then replaces that block, and
-// adds an index version for the hole. Provisioning counts like a write, and a provisioned block is no hole.
+// adds an index version for the hole.
 func (o *operation) mayStoreInHole() bool {
-	if o.request.Command != nbd.CommandWrite && !o.request.ForbidsHole && o.getStoredBytes() == uint64(o.request.Length) {
+	if o.request.Command != nbd.CommandWrite && o.getStoredBytes() == uint64(o.request.Length) {
 		return false
 	}
 	e := o.connection.epoch
@@ -122,7 +121,7 @@ func (o *operation) mayStoreInHole() bool {
 	for sequence := o.minSequence; sequence <= uint64(len(e.log)); sequence++ {
 		state := e.getVolumeState(o.connection.volume, sequence)
 		for block := startBlock; block < endBlock; block++ {
-			if writers := state[block*blockSectorCount:][:blockSectorCount]; !slices.ContainsFunc(writers, isOwnData) && !e.isProvisioned(writers) {
+			if !slices.ContainsFunc(state[block*blockSectorCount:][:blockSectorCount], isOwnData) {
 				return true
 			}
 		}

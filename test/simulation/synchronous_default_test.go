@@ -7,28 +7,23 @@ import (
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/capacity"
+	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/nbd"
-	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// createOneCopyGroups returns written synchronous groups that have the witness of the scenario's group.
-func (c *scenario) createOneCopyGroups(names ...string) (groups []*groupModel) {
+// createFormat3Groups returns written synchronous groups that have the witness of the scenario's group.
+func (c *scenario) createFormat3Groups(names ...string) (groups []*groupModel) {
 	c.callFaultPercent = 0
+	c.startUpgradeFrom(3)
+	c.waitUntilWarning("1, including old-controller")
 	for _, name := range names {
 		g := c.createGroup(&epochvolv1.CreateVolumesRequest{
-			Names: []string{name}, Mode: "sync", Region: regionNames[east], StandbyRegion: regionNames[north], RemoteCopies: 1,
+			Names: []string{name}, Mode: "sync", Region: regionNames[east], StandbyRegion: regionNames[north],
 		})
 		c.applyToVolumes(g, nbd.CommandWrite, g.record.Volumes)
 		groups = append(groups, g)
 	}
 	return groups
-}
-
-// setFormat3Records removes remote_copies from the records, which format version 3 lacks.
-func (c *scenario) setFormat3Records(groups []*groupModel) {
-	for _, g := range groups {
-		c.replaceRecord(g, func(next *wire.GroupRecord) { next.RemoteCopies = 0 })
-	}
 }
 
 func countTwoCopyGroups(groups []*groupModel) int {
@@ -46,10 +41,12 @@ func (c *scenario) waitUntilWitnessHolds(groups []*groupModel) {
 
 func TestUpgradeAddsOneSecondRemoteCopyAtATime(t *testing.T) {
 	runScenario(t, 1, untilEnd, func(c *scenario) {
-		groups := c.createOneCopyGroups("declined", "orders", "payments", "stock")
+		groups := c.createFormat3Groups("declined", "orders", "payments", "stock")
 		declined, groups := groups[0], groups[1:]
+		update := &epochvolv1.UpdateVolumeRequest{Name: "declined", RemoteCopies: 1}
+		requireCommand(c, (*coordinator.Coordinator).UpdateVolume, update)
 		c.blockBackfills()
-		c.setFormat3Records(groups)
+		c.quorum.outdatedControllers = nil
 		if c.task.SleepFor(30 * time.Second); countTwoCopyGroups(groups) != 1 {
 			c.reportFailure("%d groups have begun a second remote copy, expected 1", countTwoCopyGroups(groups))
 		}
@@ -63,10 +60,9 @@ func TestUpgradeAddsOneSecondRemoteCopyAtATime(t *testing.T) {
 
 func TestUpgradeAddsSecondRemoteCopyOnlyFromFreeSpace(t *testing.T) {
 	runScenario(t, 1, untilEnd, func(c *scenario) {
-		groups := c.createOneCopyGroups("orders")
+		groups := c.createFormat3Groups("orders")
 		c.fillNodeExactly(c.witness, capacity.FurtherCopyLimit)
-		c.task.SleepFor(lossWindow)
-		c.setFormat3Records(groups)
+		c.quorum.outdatedControllers = nil
 		c.task.SleepFor(30 * time.Second)
 		c.requireRemoteCopies(groups[0], 1)
 		c.trimFillerBelow(c.witness, 0, capacity.PlacementLimit)

@@ -32,15 +32,6 @@ func (c *scenario) startUpgradeFrom(version uint32) {
 	c.applyTransaction(c.quorum.leader, quorum.Transaction{Changes: []quorum.Change{change}})
 }
 
-// replaceRecord commits the record of g as change leaves it.
-func (c *scenario) replaceRecord(g *groupModel, change func(next *wire.GroupRecord)) {
-	next := proto.CloneOf(g.record)
-	next.Version, next.Revision = next.Version+1, 0
-	change(next)
-	put := quorum.Change{Key: quorum.GetGroupKey(next.Id), Value: wire.MarshalMessage(next)}
-	c.applyTransaction(c.quorum.leader, quorum.Transaction{Changes: []quorum.Change{put}})
-}
-
 func (c *scenario) requireFormatVersion(expected uint32) {
 	if actual := c.readClusterRecord().FormatVersion; actual != expected {
 		c.reportFailure("the format version is %d, expected %d", actual, expected)

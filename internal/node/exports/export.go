@@ -73,8 +73,6 @@ func (x *Export) SubmitRequest(request *nbd.Request) {
 	s.export, s.request = x, request
 	if request.Command == nbd.CommandWrite {
 		s.write = x.handle.PrepareWrite(request, store.KindWrite)
-	} else if request.ForbidsHole {
-		s.write = x.handle.PrepareWrite(request, store.KindProvision)
 	} else if request.Command.IsModification() {
 		s.write = x.handle.PrepareWrite(request, store.KindZero)
 	}

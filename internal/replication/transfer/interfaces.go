@@ -75,8 +75,6 @@ type ReplicaState struct {
 	ChangeCount                  uint64
 	IsSealed                     bool
 	IsOwner, IsStandby, IsMirror bool
-	// HoldsRemoteCopy is true for a standby, and for a witness with a full copy.
-	HoldsRemoteCopy bool
 	// IsReceivingLog means that the owner's stream is flowing, which implies HasOwnerSession.
 	HasOwnerSession, IsReceivingLog bool
 }
@@ -108,8 +106,6 @@ type ReplicaWriter interface {
 	GetCopyClass() capacity.Class
 	// MeasureReclaimableSpace frees the overwritten blocks, and updates the allocator's evictable bytes.
 	MeasureReclaimableSpace(task *eventloop.Task)
-	// HoldProvisioningSpace reports whether the node keeps sizeBytes for the next record from minSequence on that provisions blocks.
-	HoldProvisioningSpace(task *eventloop.Task, minSequence store.Sequence, sizeBytes uint64) bool
 	CanStoreRecord(record *store.Record) bool
 }
 

@@ -85,8 +85,6 @@ func (m *Manager) readSource(task *eventloop.Task, reader *Source, request *wire
 		}
 	case wire.SourceOperation_SOURCE_OPERATION_SNAPSHOT_BLOCK:
 		result.DecodedVersions, err = g.readSnapshotBlock(task, cursor, span.End)
-	case wire.SourceOperation_SOURCE_OPERATION_HOLD_SPACE:
-		result.IsSpaceHeld = g.replica.HoldProvisioningSpace(task, span.Start+1, request.HeldBytes)
 	default:
 		err = fmt.Errorf("unknown operation %d", request.Operation)
 	}

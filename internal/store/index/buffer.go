@@ -121,9 +121,6 @@ func (b *buffer) summarizeRange(bounds Range) Summary {
 		run := selected.zeroRuns[index].clipVersion(bounds)
 		summary.MaxSequence = max(summary.MaxSequence, run.Sequence)
 		summary.PendingBlockCount += run.GetEnd() - run.Block
-		if run.IsProvisioned() {
-			summary.PendingProvisionedCount += run.GetEnd() - run.Block
-		}
 		summary.UpdateCount++
 		summary.HasPendingZeroRun = true
 	}

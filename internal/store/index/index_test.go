@@ -172,11 +172,11 @@ func (h *harness) checkNodes() {
 		if expected.Counts != n.summary.Counts || expected.MaxSequence > n.summary.MaxSequence || expected.urgency > n.summary.urgency {
 			h.t.Fatalf("node has summary %+v, expected %+v", n.summary, expected)
 		}
-		if c.getFirstBlock(0) != n.firstBlock || PageHeaderBytes+len(appendNode(nil, c)) > c.getMaxPageBytes(&n.summary.Counts) {
+		if c.getFirstBlock(0) != n.firstBlock || PageHeaderBytes+len(appendNode(nil, c)) > c.getMaxPageBytes() {
 			h.t.Fatalf("node at block %d starts at %d, or exceeds its size bound", n.firstBlock, c.getFirstBlock(0))
 		}
 		memoryBytes += c.getMemoryBytes()
-		dirtyBytes += int(codec.ConvertToInteger(n.isDirty())) * c.getMaxPageBytes(&n.summary.Counts)
+		dirtyBytes += int(codec.ConvertToInteger(n.isDirty())) * c.getMaxPageBytes()
 		for _, leaf := range c.leaves {
 			h.checkLeaf(leaf)
 		}

@@ -15,9 +15,6 @@ var errInvalidLeaf = fmt.Errorf("%w: invalid list of versions", codec.ErrInconsi
 // which is a single output of appendVersions.
 const leafPrefix = "\x01\x00\x00"
 
-// encodedProvisionedFlag exceeds the length of every run.
-const encodedProvisionedFlag = 2 * MaxBlockCount
-
 // leafEncoder divides a leaf into sections, so that a lookup decodes only one of them. All versions
 // of a block are in one section, which is encoded by appendVersions.
 //
@@ -131,7 +128,7 @@ func decodeLeaf(versions []Version, body []byte, bounds Range) ([]Version, error
 //	zeroed run: 2*blockDifference+1 sequenceDifference blockCount
 //
 // All but the checksum are integers. The differences of sequences and slots are signed, in zigzag
-// encoding. A slot is the result of convertToSlot. A provisioned run adds encodedProvisionedFlag to blockCount.
+// encoding. A slot is the result of convertToSlot.
 func appendVersions(output []byte, versions []Version) []byte {
 	var block, sequence, slot uint64
 	for index := range versions {
@@ -140,8 +137,7 @@ func appendVersions(output []byte, versions []Version) []byte {
 		output = binary.AppendVarint(output, int64(uint64(version.Sequence)-sequence))
 		block, sequence = version.Block, uint64(version.Sequence)
 		if !version.HasData() {
-			flag := codec.ConvertToInteger(version.IsProvisioned()) * encodedProvisionedFlag
-			output = binary.AppendUvarint(output, version.GetEnd()-block+flag)
+			output = binary.AppendUvarint(output, version.GetEnd()-block)
 			continue
 		}
 		nextSlot := convertToSlot(version.address)
@@ -177,15 +173,12 @@ func decodeVersions(versions []Version, body []byte, bounds Range) ([]Version, e
 		if block >= bounds.End {
 			break
 		}
-		if blockCount := fields[2] &^ encodedProvisionedFlag; fields[0]%2 == 1 {
+		if blockCount := fields[2]; fields[0]%2 == 1 {
 			if blockCount == 0 || blockCount > MaxBlockCount-block {
 				return nil, errInvalidLeaf
 			}
 			if block+blockCount > bounds.Start {
 				run := MakeZeroRun(block, block+blockCount, log.Sequence(sequence))
-				if blockCount != fields[2] {
-					run.address |= provisionedFlag
-				}
 				versions = append(versions, run.clipVersion(bounds))
 			}
 			continue

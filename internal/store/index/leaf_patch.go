@@ -117,7 +117,6 @@ func (l *leafReference) replaceSection(removed, added leafReference) {
 	l.dataCount += added.dataCount - removed.dataCount
 	l.shadowedCount += added.shadowedCount - removed.shadowedCount
 	l.visibleCount += added.visibleCount - removed.visibleCount
-	l.provisionedCount += added.provisionedCount - removed.provisionedCount
 }
 
 // writePatchedLeaves appends the result of patchLeaves to m.results.

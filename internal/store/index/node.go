@@ -236,7 +236,7 @@ func (x *Index) refreshNode(n *node) {
 func (x *Index) finishChange(n *node, c *content) {
 	n.summary.urgency = max(n.summary.urgency, x.limits.getBufferUrgency(c, n.summary.DataCount))
 	x.markDirty(n)
-	x.chargeContent(c, c.getMemoryBytes(), c.getMaxPageBytes(&n.summary.Counts))
+	x.chargeContent(c, c.getMemoryBytes(), c.getMaxPageBytes())
 }
 
 // refreshPath follows a change of the contents of p and its ancestors. The caller holds the mutex.

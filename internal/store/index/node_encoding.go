@@ -15,19 +15,13 @@ const (
 	maxEncodedLeafBytes   = 52
 	maxEncodedChildBytes  = 100
 	maxEncodedCountBytes  = 16
-	// maxEncodedProvisionedBytes is what a child with provisioned blocks takes in addition.
-	maxEncodedProvisionedBytes = 16
 )
 
 // The flags of an encoded summary are above its urgency.
 const (
 	flagIsStale = 4 << iota
 	flagHasPendingZeroRun
-	flagHasProvisionedCounts
 )
-
-// flagHasProvisionedCount is added to the encoded visibleCount of a leaf.
-const flagHasProvisionedCount = 1 << 16
 
 // The flags of an encoded tree. A tree of format version 1 lacks flagHasSummary.
 const (
@@ -35,18 +29,14 @@ const (
 	flagHasSummary
 )
 
-// getMaxPageBytes takes the counts of the node's subtree.
-func (c *content) getMaxPageBytes(counts *Counts) int {
+func (c *content) getMaxPageBytes() int {
 	childrenBytes := len(c.leaves)*maxEncodedLeafBytes + len(c.children)*maxEncodedChildBytes
-	if counts.HasProvisionedBlocks() {
-		childrenBytes += c.countChildren() * maxEncodedProvisionedBytes
-	}
 	return PageHeaderBytes + maxEncodedCountBytes + childrenBytes + int(c.countUpdates())*maxEncodedUpdateBytes
 }
 
 // appendNode encodes the integer number of children, and for each child:
 //
-//	level 1: firstBlock reference maxSequence digest versionCount dataCount shadowedCount visibleCount [provisionedCount]
+//	level 1: firstBlock reference maxSequence digest versionCount dataCount shadowedCount visibleCount
 //	above:   firstBlock reference summary
 //
 // The updates follow as in appendUpdates, and then the zeroed runs as in appendVersions.
@@ -54,12 +44,8 @@ func appendNode(output []byte, c *content) []byte {
 	output = codec.AppendIntegers(output, uint64(c.countChildren()))
 	for _, leaf := range c.leaves {
 		output = appendReference(codec.AppendIntegers(output, leaf.firstBlock), leaf.page)
-		flag := codec.ConvertToInteger(leaf.provisionedCount > 0) * flagHasProvisionedCount
 		output = codec.AppendIntegers(output, uint64(leaf.maxSequence), leaf.digest, uint64(leaf.versionCount),
-			uint64(leaf.dataCount), uint64(leaf.shadowedCount), uint64(leaf.visibleCount)+flag)
-		if flag != 0 {
-			output = codec.AppendIntegers(output, leaf.provisionedCount)
-		}
+			uint64(leaf.dataCount), uint64(leaf.shadowedCount), uint64(leaf.visibleCount))
 	}
 	for _, child := range c.children {
 		output = appendReference(codec.AppendIntegers(output, child.firstBlock), child.page)
@@ -85,7 +71,10 @@ func decodeNode(page Page) (c *content, err error) {
 		c.children = make([]*node, count)
 	}
 	for index := range c.leaves {
-		c.leaves[index] = readLeafReference(d)
+		c.leaves[index] = leafReference{
+			d.ReadInteger(), readReference(d), log.Sequence(d.ReadInteger()), d.ReadInteger(),
+			uint16(d.ReadInteger()), uint16(d.ReadInteger()), uint16(d.ReadInteger()), uint16(d.ReadInteger()),
+		}
 	}
 	for index := range c.children {
 		c.children[index] = &node{firstBlock: d.ReadInteger(), page: readReference(d), summary: readSummary(d)}
@@ -98,18 +87,6 @@ func decodeNode(page Page) (c *content, err error) {
 	return c, err
 }
 
-func readLeafReference(d *codec.Decoder) leafReference {
-	leaf := leafReference{
-		firstBlock: d.ReadInteger(), page: readReference(d), maxSequence: log.Sequence(d.ReadInteger()), digest: d.ReadInteger(),
-		versionCount: uint16(d.ReadInteger()), dataCount: uint16(d.ReadInteger()), shadowedCount: uint16(d.ReadInteger()),
-	}
-	visibleCount := d.ReadInteger()
-	if leaf.visibleCount = uint16(visibleCount); visibleCount&flagHasProvisionedCount != 0 {
-		leaf.provisionedCount = d.ReadInteger()
-	}
-	return leaf
-}
-
 // appendReference encodes the integers location, length and checksum.
 func appendReference(output []byte, page PageReference) []byte {
 	return codec.AppendIntegers(output, uint64(page.Location), uint64(page.Length), uint64(page.Checksum))
@@ -120,28 +97,19 @@ func readReference(d *codec.Decoder) PageReference {
 }
 
 // appendSummary encodes as integers the fields of Counts, MaxSequence, and the urgency plus the flags.
-// The two provisioned counts are last, and only present with flagHasProvisionedCounts.
 func appendSummary(output []byte, s Summary) []byte {
 	flags := uint64(s.urgency) | codec.ConvertToInteger(s.IsStale)*flagIsStale
 	flags |= codec.ConvertToInteger(s.HasPendingZeroRun) * flagHasPendingZeroRun
-	flags |= codec.ConvertToInteger(s.HasProvisionedBlocks()) * flagHasProvisionedCounts
-	output = codec.AppendIntegers(output, s.DataCount, s.ShadowedCount, s.VisibleCount, s.Digest,
+	return codec.AppendIntegers(output, s.DataCount, s.ShadowedCount, s.VisibleCount, s.Digest,
 		s.UpdateCount, s.PendingBlockCount, s.LeafCount, uint64(s.MaxSequence), flags)
-	if s.HasProvisionedBlocks() {
-		output = codec.AppendIntegers(output, s.ProvisionedCount, s.PendingProvisionedCount)
-	}
-	return output
 }
 
 func readSummary(d *codec.Decoder) Summary {
 	counts := Counts{
 		d.ReadInteger(), d.ReadInteger(), d.ReadInteger(), d.ReadInteger(),
-		d.ReadInteger(), d.ReadInteger(), d.ReadInteger(), 0, 0,
+		d.ReadInteger(), d.ReadInteger(), d.ReadInteger(),
 	}
 	maxSequence, flags := log.Sequence(d.ReadInteger()), d.ReadInteger()
-	if flags&flagHasProvisionedCounts != 0 {
-		counts.ProvisionedCount, counts.PendingProvisionedCount = d.ReadInteger(), d.ReadInteger()
-	}
 	d.RequireCondition(urgency(flags%flagIsStale) <= urgencyOverfull, "urgency")
 	return Summary{
 		Counts: counts, MaxSequence: maxSequence, urgency: urgency(flags % flagIsStale),

@@ -28,9 +28,6 @@ type Counts struct {
 	// zero, and so bounds the garbage that merging them can find.
 	UpdateCount, PendingBlockCount uint64
 	LeafCount                      uint64
-	// ProvisionedCount counts the blocks whose newest version in a leaf is a provisioned run.
-	// PendingProvisionedCount is the part of PendingBlockCount that such runs cover.
-	ProvisionedCount, PendingProvisionedCount uint64
 }
 
 // Summary describes a subtree, so that a walk can skip it without reading it.
@@ -46,11 +43,6 @@ type Summary struct {
 	urgency           urgency
 }
 
-// HasProvisionedBlocks reports whether a leaf or a buffer has a provisioned run that may be a block's newest version.
-func (c *Counts) HasProvisionedBlocks() bool {
-	return c.ProvisionedCount > 0 || c.PendingProvisionedCount > 0
-}
-
 // replaceCounts subtracts removed and adds added.
 func (c *Counts) replaceCounts(removed, added Counts) {
 	c.DataCount += added.DataCount - removed.DataCount
@@ -60,8 +52,6 @@ func (c *Counts) replaceCounts(removed, added Counts) {
 	c.UpdateCount += added.UpdateCount - removed.UpdateCount
 	c.PendingBlockCount += added.PendingBlockCount - removed.PendingBlockCount
 	c.LeafCount += added.LeafCount - removed.LeafCount
-	c.ProvisionedCount += added.ProvisionedCount - removed.ProvisionedCount
-	c.PendingProvisionedCount += added.PendingProvisionedCount - removed.PendingProvisionedCount
 }
 
 func (s *Summary) addSummary(other Summary) {
@@ -81,7 +71,6 @@ type leafReference struct {
 	digest      uint64
 	// versionCount is 0 for a stale page.
 	versionCount, dataCount, shadowedCount, visibleCount uint16
-	provisionedCount                                     uint64
 }
 
 func (l *leafReference) hasPage() bool { return l.page.Location != 0 }
@@ -91,7 +80,7 @@ func (l *leafReference) isStale() bool { return l.hasPage() && l.versionCount ==
 func (l *leafReference) getSummary() Summary {
 	return Summary{MaxSequence: l.maxSequence, IsStale: l.isStale(), Counts: Counts{
 		DataCount: uint64(l.dataCount), ShadowedCount: uint64(l.shadowedCount),
-		VisibleCount: uint64(l.visibleCount), Digest: l.digest, LeafCount: 1, ProvisionedCount: l.provisionedCount,
+		VisibleCount: uint64(l.visibleCount), Digest: l.digest, LeafCount: 1,
 	}}
 }
 
@@ -108,8 +97,6 @@ func summarizeLeaf(volume log.VolumeID, versions []Version) leafReference {
 		} else if version.HasData() {
 			leaf.visibleCount++
 			leaf.digest += HashBlock(volume, version.Block, version.Sequence, version.checksum)
-		} else if version.IsProvisioned() {
-			leaf.provisionedCount += version.GetEnd() - version.Block
 		}
 		previousBlock = version.Block
 	}

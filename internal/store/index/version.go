@@ -17,7 +17,7 @@ const (
 	// MaxSequence is above the sequence of every version.
 	MaxSequence = log.Sequence(math.MaxUint64)
 
-	zeroRunFlag, provisionedFlag = 1 << 63, 1 << 62
+	zeroRunFlag = 1 << 63
 	// slotIndexBits holds the index of a block in the largest segment.
 	slotIndexBits = 18
 )
@@ -41,7 +41,7 @@ func (r Range) intersectRange(other Range) Range {
 type Version struct {
 	Block    uint64
 	Sequence log.Sequence
-	// address is the data's location, or zeroRunFlag plus the number of blocks. It can have provisionedFlag.
+	// address is the data's location, or zeroRunFlag plus the number of blocks.
 	address  uint64
 	checksum uint32
 }
@@ -56,14 +56,6 @@ func MakeZeroRun(start, end uint64, sequence log.Sequence) Version {
 	return Version{Block: start, Sequence: sequence, address: zeroRunFlag | (end - start)}
 }
 
-// MakeProvisionedRun returns a zeroed run whose blocks have a claim to space.
-func MakeProvisionedRun(start, end uint64, sequence log.Sequence) Version {
-	return Version{Block: start, Sequence: sequence, address: zeroRunFlag | provisionedFlag | (end - start)}
-}
-
-// IsProvisioned is true for the result of MakeProvisionedRun.
-func (v *Version) IsProvisioned() bool { return v.address >= zeroRunFlag|provisionedFlag }
-
 // HasData is false for a zeroed run.
 func (v *Version) HasData() bool { return v.address&zeroRunFlag == 0 }
 
@@ -72,7 +64,7 @@ func (v *Version) GetEnd() uint64 {
 	if v.HasData() {
 		return v.Block + 1
 	}
-	return v.Block + v.address&^(zeroRunFlag|provisionedFlag)
+	return v.Block + v.address&^zeroRunFlag
 }
 
 // GetReference returns the zero value for a zeroed run.
@@ -88,9 +80,7 @@ func (v *Version) clipVersion(bounds Range) Version {
 	if v.HasData() {
 		return *v
 	}
-	run := MakeZeroRun(max(v.Block, bounds.Start), min(v.GetEnd(), bounds.End), v.Sequence)
-	run.address |= v.address & provisionedFlag
-	return run
+	return MakeZeroRun(max(v.Block, bounds.Start), min(v.GetEnd(), bounds.End), v.Sequence)
 }
 
 // convertToSlot returns the segment number, shifted by slotIndexBits, plus the block's index in it.
