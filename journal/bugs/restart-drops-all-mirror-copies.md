@@ -19,3 +19,5 @@ The script still failed in one run of three. A node was killed at 88.6%, and sta
 The first guess was the node's own estimate of its excess. But 10 of its volumes had moved to their mirrors, and their copies were missing. The controller freed each retired mirror on a node whose other data exceeded 87%, and the node's last status still counted those copies as an owner's data.
 
 The controller now frees no copy for space in the owner's region. The node does that, from present sizes, and stops at its excess. `TestFullOwnerKeepsItsCopyAfterTakeover` fails without the fix.
+
+The tester's script now stops with an error, because a node's `live_bytes` is `null` until it has reported. With 0 for that value, it passes.

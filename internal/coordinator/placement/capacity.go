@@ -80,7 +80,7 @@ func (b *Batch) sumIncomingBytes(n *candidate) (sum int64) {
 // with a copy of the group of record, or can complete its log of that group.
 func (b *Batch) CanStoreCopy(name string, record *wire.GroupRecord) bool {
 	n := b.candidates[name]
-	return !n.Status.IsFull && !n.Status.IsFirstCopyPaused &&
+	return n.Status != nil && !n.Status.IsFull && !n.Status.IsFirstCopyPaused &&
 		(b.getFill(n, record) <= capacity.CopyLimit.GetFraction() || b.canCompleteLog(n, record))
 }
 
