@@ -15,6 +15,7 @@ Independent tests of the fixes reported these. Each was seen once without a cont
 | Transfers | From the code only: a recovery that fetches a large record may wait behind background transfers from the same source | `hasTurn` has no priorities |
 | Memory | Under a cap of 1 GiB, with the cluster and fio on three cores, one run of 8 s with 24 connections and large requests took 102 s | The backoff of a stock client's TCP after a pause has dropped input |
 | Removals | With 4,037 lossy reports, `node remove` of a dead node took 14.7 s instead of 0.6 s. More reports could exceed its timeout | `verifyRemainingArchives` starts again with each retry |
+| Addresses | Two nodes exchanged their addresses, and each `node add` was refused while the other node still counted as reachable, a few seconds after its stop. In one of two runs the script then saw both nodes stay down, since it does not repeat the command later. 77829a80 has the same rule | `mayHaveMoved` in `AddNode` |
 | Returns | After a failed region returned past `rebuild_delay`, a node's `epochvol_replicas` exceeded its roles for a whole wait of 70 s, also after the failback, and at 91abe14 too. The replica had about 1 KiB. A simulated loss of the home region left no such replica: four seeds each with one or two local and remote copies, with and without lost writes. A controller's crash after the return, an abandoned move and several volumes were not simulated | The former mirror of a volume with `--local-copies 1` |
 | Simulation | Seed 7000421 of that test once ended `degraded`, with a complete standby and every write confirmed. The standby waited for room to return to its chosen region, and the listing said so. The group had filled all three nodes. The seed passes now | The random workload can grow the group beyond 88% of a node, which `checkRepaired` does not allow for |
 | Clones | From the code only: the scrub repairs a version that only a base retains under the source's group. If the other nodes have finished their fills, a healthy source gets `corrupt_block_count` | The [scrub does not know bases](bugs/scrub-omits-detached-trees.md) |
