@@ -159,6 +159,8 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Mutations](mutations.md)
 - [Parallelism of the test suite](test-parallelism.md)
 - [Review of the tests that changed after d70e919](changed-tests.md)
+- [Where a recovery's time goes on the fleet](fleet-recovery.md)
+- [The last checks of the release](release-checks.md)
 
 ## Reviews
 
