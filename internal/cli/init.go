@@ -57,7 +57,7 @@ func newInitCommand(app *application) *cobra.Command {
 		Short: "Write the configuration and certificates of a new cluster",
 		Long: "Write cluster.yaml and every certificate of a new cluster, and print what to copy and start on each host.\n" +
 			"It contacts no host and overwrites nothing. Further processes on one host use the following ports.",
-		Example: "  epochvol init --dir production --capacity 2TiB \\\n" +
+		Example: "  epochvol init --dir production --capacity 10TiB \\\n" +
 			"    --nodes east=10.0.1.1,10.0.1.2 --nodes west=10.0.2.1,10.0.2.2 --nodes north=10.0.3.1,10.0.3.2",
 		Args: requireArguments(0),
 		RunE: func(command *cobra.Command, _ []string) error {

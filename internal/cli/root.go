@@ -75,7 +75,7 @@ func newRootCommand(app *application) *cobra.Command {
 		return fmt.Errorf("%w; see `%s --help`", err, command.CommandPath())
 	})
 	root.AddCommand(
-		newDemoCommand(app), newLocalCommand(app), newWANCommand(app),
+		newDemoCommand(app), newLocalCommand(app), newWANCommand(app), newVersionCommand(app),
 		newInitCommand(app), newSetupCommand(app),
 		newCertificateCommand(app), newNodeCommand(app), newControllerCommand(app), newQuorumCommand(app),
 		newStatusCommand(app), newVolumeCommand(app), newSnapshotCommand(app), newDrillCommand(app), newFailoverCommand(app), newRegionCommand(app),

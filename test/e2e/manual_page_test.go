@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -33,7 +34,14 @@ type manualPage struct {
 
 func loadManualPages(t *testing.T) (pages []manualPage) {
 	t.Helper()
-	paths, err := filepath.Glob(filepath.Join(manualRoot, "docs", "*.md"))
+	var paths []string
+	collectPage := func(path string, _ fs.DirEntry, err error) error {
+		if strings.HasSuffix(path, ".md") {
+			paths = append(paths, path)
+		}
+		return err
+	}
+	err := filepath.WalkDir(filepath.Join(manualRoot, "docs"), collectPage)
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("found no page in docs (error: %v)", err)
 	}
