@@ -1,11 +1,11 @@
-// Command mutations applies each mutation of mutations.yaml through a build overlay, runs the tests that
+// Command mutations applies each mutation of rules/*.yaml through a build overlay, runs the tests that
 // should notice it, and prints a Markdown table. It runs in the root of the repository.
+// Each mutation leaves out one rule. Each file has those of one package or one mechanism.
 package main
 
 import (
 	"bytes"
 	"cmp"
-	_ "embed"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -22,12 +22,9 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-//go:embed mutations.yaml
-var mutationsFile []byte
-
 const (
 	defaultPackage = "./test/simulation"
-	mutationsPath  = "test/mutations/mutations.yaml"
+	rulesPattern   = "test/mutations/rules/*.yaml"
 )
 
 type mutation struct {
@@ -38,6 +35,8 @@ type mutation struct {
 	// Test is the test function that is expected to fail. The whole package runs if Test is empty or passes.
 	Test  string `yaml:"test"`
 	Edits []edit `yaml:"edits"`
+	// path is that of the file that defines the mutation.
+	path string
 }
 
 // edit replaces the one occurrence of Old in File.
@@ -49,7 +48,7 @@ type edit struct {
 
 func main() {
 	concurrency := flag.Int("parallel", 2, "number of mutations to test at a time")
-	isRecording := flag.Bool("record", false, "write each mutation's failing test into mutations.yaml")
+	isRecording := flag.Bool("record", false, "write each mutation's failing test into its entry")
 	flag.Parse()
 	if err := checkMutations(flag.Args(), max(1, *concurrency), *isRecording); err != nil {
 		fmt.Fprintln(os.Stderr, "check mutations:", err)
@@ -57,16 +56,37 @@ func main() {
 	}
 }
 
-func selectMutations(names []string) ([]mutation, error) {
-	var mutations []mutation
-	decoder := yaml.NewDecoder(bytes.NewReader(mutationsFile))
+func readMutations(path string) (mutations []mutation, err error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	decoder.KnownFields(true)
 	if err := decoder.Decode(&mutations); err != nil {
-		return nil, fmt.Errorf("decode mutations.yaml: %w", err)
+		return nil, fmt.Errorf("decode %s: %w", path, err)
+	}
+	for index := range mutations {
+		mutations[index].path = path
+	}
+	return mutations, nil
+}
+
+func selectMutations(names []string) (mutations []mutation, err error) {
+	paths, _ := filepath.Glob(rulesPattern) // Only a malformed pattern is an error.
+	if len(paths) == 0 {
+		return nil, fmt.Errorf("no file matches %s", rulesPattern)
+	}
+	for _, path := range paths {
+		fileMutations, err := readMutations(path)
+		if err != nil {
+			return nil, err
+		}
+		mutations = append(mutations, fileMutations...)
 	}
 	for _, name := range names {
 		if !slices.ContainsFunc(mutations, func(m mutation) bool { return m.Name == name }) {
-			return nil, fmt.Errorf("mutations.yaml has no mutation %q", name)
+			return nil, fmt.Errorf("%s has no mutation %q", rulesPattern, name)
 		}
 	}
 	return slices.DeleteFunc(mutations, func(m mutation) bool { return len(names) > 0 && !slices.Contains(names, m.Name) }), nil
@@ -89,7 +109,7 @@ func checkMutations(names []string, concurrency int, isRecording bool) error {
 			defer outputMutex.Unlock()
 			fmt.Printf("| `%s` | %s | %s |\n", m.Name, m.Rule, result)
 			if err == nil && isRecording {
-				err = recordTest(mutationsPath, m.Name, result.test)
+				err = recordTest(m.path, m.Name, result.test)
 			}
 			if err != nil {
 				errs[index] = fmt.Errorf("mutation %s: %w", m.Name, err)
@@ -151,7 +171,7 @@ func writeOverlay(m mutation, directory string) (string, error) {
 			return "", err
 		}
 		if count := bytes.Count(source, []byte(e.Old)); count != 1 {
-			return "", fmt.Errorf("%s contains %q %d times, expected once: update mutations.yaml", e.File, e.Old, count)
+			return "", fmt.Errorf("%s contains %q %d times, expected once: update %s", e.File, e.Old, count, m.path)
 		}
 		replacements[path] = filepath.Join(directory, fmt.Sprintf("%d.go", index))
 		if err := os.WriteFile(replacements[path], bytes.Replace(source, []byte(e.Old), []byte(e.New), 1), 0o600); err != nil {
