@@ -8,6 +8,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - durationcheck
     - errorlint
     - gocritic
@@ -19,6 +20,70 @@ linters:
     - unparam
     - usestdlibvars
   settings:
+    depguard:
+      # Each layer of the coordinator imports only the layers that precede it here. The coordinator's
+      # other packages, which make decisions from their arguments alone, import no layer.
+      rules:
+        decisions:
+          files: ["**/coordinator/{eventlog,health,incidents,placement,rebuild,reconciler}/*.go", "!$test"]
+          deny:
+            - pkg: github.com/epochvol/epochvol/internal/coordinator$
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/clusterstate
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/allocation
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/deletion
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/lossreport
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/recovery
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/planner
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/commands
+        clusterstate:
+          files: ["**/coordinator/clusterstate/*.go", "!$test"]
+          deny:
+            - pkg: github.com/epochvol/epochvol/internal/coordinator$
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/allocation
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/deletion
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/lossreport
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/recovery
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/planner
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/commands
+        allocation:
+          files: ["**/coordinator/allocation/*.go", "!$test"]
+          deny:
+            - pkg: github.com/epochvol/epochvol/internal/coordinator$
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/deletion
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/lossreport
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/recovery
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/planner
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/commands
+        deletion:
+          files: ["**/coordinator/deletion/*.go", "!$test"]
+          deny:
+            - pkg: github.com/epochvol/epochvol/internal/coordinator$
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/lossreport
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/recovery
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/planner
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/commands
+        lossreport:
+          files: ["**/coordinator/lossreport/*.go", "!$test"]
+          deny:
+            - pkg: github.com/epochvol/epochvol/internal/coordinator$
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/recovery
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/planner
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/commands
+        recovery:
+          files: ["**/coordinator/recovery/*.go", "!$test"]
+          deny:
+            - pkg: github.com/epochvol/epochvol/internal/coordinator$
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/planner
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/commands
+        planner:
+          files: ["**/coordinator/planner/*.go", "!$test"]
+          deny:
+            - pkg: github.com/epochvol/epochvol/internal/coordinator$
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/commands
+        commands:
+          files: ["**/coordinator/commands/*.go", "!$test"]
+          deny:
+            - pkg: github.com/epochvol/epochvol/internal/coordinator$
     nolintlint:
       require-explanation: true
       require-specific: true
