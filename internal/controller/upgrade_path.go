@@ -37,18 +37,18 @@ func (c *controller) checkControllerRelease(ctx context.Context, peer config.Con
 	client := c.newPeerClient(&wire.ControllerAddress{Name: peer.Name, Region: peer.Region, ApiAddress: peer.APIAddress})
 	state, err := client.GetMemberState(ctx, &wire.GetMemberStateRequest{})
 	if err == nil && state.ClusterId == c.Cluster.ClusterID && state.MaxRecordFormatVersion < wire.MinLiveFormatVersion {
-		return wire.NewUpgradePathError(fmt.Sprintf("controller %s runs a release before 91abe14", peer.Name))
+		return wire.NewUpgradePathError(fmt.Sprintf("controller %s runs release 0.3.0 or earlier", peer.Name))
 	}
 	return nil
 }
 
 // checkNodeRelease sends a request of no kind, which has no effect in any release.
-// The releases before 91abe14 state their version only in the text of their refusal.
+// Releases through 0.3.0 refuse its version, and state their own in the text of that refusal.
 func (c *controller) checkNodeRelease(ctx context.Context, node config.Node) error {
 	request := &wire.NodeRequest{FormatVersion: wire.MinLiveFormatVersion, ClusterId: c.Cluster.ClusterID, NodeName: node.Name}
 	response, _ := c.nodeClient.callDirect(ctx, &wire.RelayRequest{ControlAddress: node.ControlAddress, Region: node.Region, Request: request})
 	if strings.Contains(response.GetError(), fmt.Sprintf("node %s speaks version", node.Name)) {
-		return wire.NewUpgradePathError(fmt.Sprintf("node %s runs a release before 91abe14", node.Name))
+		return wire.NewUpgradePathError(fmt.Sprintf("node %s runs release 0.3.0 or earlier", node.Name))
 	}
 	return nil
 }

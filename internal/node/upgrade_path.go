@@ -16,7 +16,7 @@ import (
 )
 
 // minLiveStoreVersion is the store format of the release with wire.MinLiveFormatVersion.
-const minLiveStoreVersion = 3
+const minLiveStoreVersion = 4
 
 var errAwaitingController = errors.New("the node converts its store once an upgraded controller has called it")
 

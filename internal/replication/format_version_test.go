@@ -25,12 +25,12 @@ func startEngineOfVersion2(t *testing.T) *Engine {
 func TestOnlyAcceptedAssignmentRaisesFormatVersion(t *testing.T) {
 	e := startEngineOfVersion2(t)
 	for _, assignment := range []*wire.Assignment{nil, {QuorumId: 2, Revision: 2}} {
-		if status := pollEngine(e, assignment); e.identity.FormatVersion != 2 || !status.HasEarlierFormat {
+		if status := pollEngine(e, assignment); e.identity.FormatVersion != 2 || status.FormatVersion != 2 {
 			t.Errorf("after {%v} the version is %d and the status is {%v}, expected version 2", assignment, e.identity.FormatVersion, status)
 		}
 	}
 	status := pollEngine(e, &wire.Assignment{QuorumId: 1, BaseRevision: 1, Revision: 2})
-	if e.identity.FormatVersion != wire.FormatVersion || status.HasEarlierFormat {
+	if e.identity.FormatVersion != wire.FormatVersion || status.FormatVersion != wire.FormatVersion {
 		t.Errorf("the version is %d and the status is {%v}, expected version %d", e.identity.FormatVersion, status, wire.FormatVersion)
 	}
 }
@@ -51,7 +51,7 @@ func TestRequestOfUnsupportedReleaseNamesUpgradePath(t *testing.T) {
 		FormatVersion: wire.MinLiveFormatVersion - 1, NodeName: e.options.NodeName,
 		Kind: &wire.NodeRequest_Synchronize{Synchronize: &wire.SynchronizeRequest{}},
 	}, func(result *wire.NodeResponse) { response = result })
-	if !strings.Contains(response.GetError(), "rolling upgrade to 91abe14") {
+	if !strings.Contains(response.GetError(), "rolling upgrade to 0.5.0") {
 		t.Errorf("the response is {%v}, expected a refusal with the upgrade path", response)
 	}
 }

@@ -12,7 +12,7 @@ import (
 
 // requestReset makes the follower discard its replica. A remote one's ranges stop counting at once.
 func (s *stream) requestReset() {
-	if s.isMirror() || s.owner.engine.identity.FormatVersion < remotePrefixFormatVersion {
+	if s.isMirror() {
 		s.sendCommand(&wire.StreamCommand{IsReset: true})
 		return
 	}

@@ -7,9 +7,9 @@ const (
 	// MinFormatVersion is the lowest version of stored data that this release opens.
 	MinFormatVersion = 1
 	// MinLiveFormatVersion is the lowest version of a running cluster that this release joins.
-	MinLiveFormatVersion = 3
+	MinLiveFormatVersion = 4
 	// FormatVersion becomes the cluster's version once every process supports it.
-	FormatVersion = 4
+	FormatVersion = 5
 )
 
 // PeerFormatVersion is the version of the messages between nodes.
@@ -22,6 +22,6 @@ func IsFormatSupported(version uint32) bool {
 
 // NewUpgradePathError refuses a cluster that runs below MinLiveFormatVersion. finding says what shows that.
 func NewUpgradePathError(finding string) error {
-	return fmt.Errorf("%s, and this release runs only beside 91abe14 or later: finish a rolling upgrade to 91abe14 first, "+
+	return fmt.Errorf("%s, and this release runs only beside 0.5.0: finish a rolling upgrade to 0.5.0 first, "+
 		"or stop every controller and node and then start them with this release", finding)
 }

@@ -180,9 +180,21 @@ func checkFixture(t *testing.T, version int) {
 		c.runCommand("node", "add", node.Name) // Records this run's addresses.
 	}
 	c.checkFixtureWithoutWest()
+	if version < 4 { // Its synchronous volumes get a second remote copy once the last node runs.
+		c.runCommand("volume", "update", "away", "--remote-copies", "1")
+	}
 	c.runLocal("start", "west")
 	c.waitUntilActive("west")
 	c.waitForVolumes("its standby is complete", hasCompleteStandby)
+
+	if version < 4 {
+		c.waitForVolume("log", "it has the default of a synchronous volume", func(v *volume) bool {
+			return v.RemoteCopies == 2 && v.IsWitnessComplete
+		})
+		if actual := c.getVolume("away").RemoteCopies; actual != 1 {
+			t.Errorf("volume away has %d remote copies after declining the second, expected 1", actual)
+		}
+	}
 
 	var descriptions []string
 	for _, v := range runForMessages[epochvolv1.Volume](c, "volume", "list") {

@@ -17,7 +17,7 @@ import (
 	"github.com/epochvol/epochvol/internal/wire/wireconnect"
 )
 
-// earlierProcess answers as a node or a controller of a release before 91abe14.
+// earlierProcess answers as a node or a controller of release 0.3.0 or earlier.
 type earlierProcess struct {
 	wireconnect.UnimplementedQuorumServiceHandler
 	clusterID     string
@@ -56,7 +56,7 @@ func (c *testCluster) checkRefusalBesideEarlierRelease(dataDirectory string, for
 		server := &http.Server{Handler: router, Protocols: &protocols, ReadHeaderTimeout: time.Minute}
 		go func() { _ = server.Serve(listener) }()
 		c.tryCommand("controller", "--config", configPath, "--name", c.config.Controllers[0].Name).
-			expectError(t, name+" runs a release before 91abe14")
+			expectError(t, name+" runs release 0.3.0 or earlier")
 		requireSuccess(t, server.Close())
 	}
 
@@ -71,7 +71,7 @@ func (c *testCluster) checkRefusalBesideEarlierRelease(dataDirectory string, for
 			})
 		}
 	}()
-	c.tryCommand("node", "--config", configPath, "--name", node.Name).expectError(t, "rolling upgrade to 91abe14")
+	c.tryCommand("node", "--config", configPath, "--name", node.Name).expectError(t, "rolling upgrade to 0.5.0")
 	if !maps.Equal(c.computeFileChecksums(dataDirectory), expectedChecksums) {
 		t.Errorf("a refused start has changed the files in %s", dataDirectory)
 	}

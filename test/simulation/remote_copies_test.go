@@ -67,19 +67,6 @@ func TestSynchronousVolumesDefaultToTwoRemoteCopies(t *testing.T) {
 	})
 }
 
-func TestSecondRemoteCopyNeedsFormatVersion4(t *testing.T) {
-	runScenario(t, 1, untilEnd, func(c *scenario) {
-		c.callFaultPercent = 0
-		c.startUpgradeFrom(3)
-		c.waitUntilWarning("1, including old-controller")
-		update := &epochvolv1.UpdateVolumeRequest{Name: "first", RemoteCopies: 2}
-		c.requireCode(retryCommand(c, (*coordinator.Coordinator).UpdateVolume, update), connect.CodeFailedPrecondition)
-		creation := &epochvolv1.CreateVolumesRequest{Names: []string{"second"}, Region: regionNames[east], Mode: "sync"}
-		c.requireRemoteCopies(c.createGroup(creation), 1)
-		c.quorum.outdatedControllers = nil
-	})
-}
-
 func TestLostRemoteDiskHoldsNoFlushWithTwoCopies(t *testing.T) {
 	for _, role := range []wire.Role{wire.Role_ROLE_STANDBY, wire.Role_ROLE_WITNESS} {
 		t.Run(role.String(), func(t *testing.T) {

@@ -5,12 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/nbd"
-	"github.com/epochvol/epochvol/internal/quorum"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -195,19 +192,15 @@ func TestDeletionDoesNotAnswerRequestsThatWaitForRemoteCopy(t *testing.T) {
 // The record has dropped the lost store before the upgrade, so nothing in it shows the loss.
 func TestFlushWaitsForHoleThatPrecedesTheUpgrade(t *testing.T) {
 	runScenarioInMode(t, "sync", 1, untilEnd, func(c *scenario) {
-		c.startUpgradeFrom(3)
 		c.task.SleepFor(5 * time.Second)
-		next := proto.CloneOf(c.group.record)
-		next.Version, next.Revision, next.IsRemotePrefixWhole = next.Version+1, 0, false
-		change := quorum.Change{Key: quorum.GetGroupKey(next.Id), Value: wire.MarshalMessage(next)}
-		c.applyTransaction(c.quorum.leader, quorum.Transaction{Changes: []quorum.Change{change}})
-		if c.task.SleepFor(5 * time.Second); c.group.record.IsRemotePrefixWhole {
-			c.reportFailure("the record has is_remote_prefix_whole in format version 3")
-		}
 		c.emptyStandby()
+		c.startUpgradeFrom(3)
+		c.rewriteRecord(c.group, func(record *wire.GroupRecord) { record.IsRemotePrefixWhole = false })
+		c.waitUntilTrue("the records are converted", func() bool {
+			return c.readClusterRecord().FormatVersion == wire.MinLiveFormatVersion
+		})
 		c.quorum.outdatedControllers = nil
-		c.waitUntilTrue("the format version rises", func() bool { return c.readClusterRecord().FormatVersion == 4 })
-		c.task.SleepFor(5 * time.Second)
+		c.task.SleepFor(15 * time.Second)
 		c.requireWaitingFlush()
 		c.blockSessions(nil)
 		c.waitUntilTrue("the record has the flag", func() bool { return c.group.record.IsRemotePrefixWhole })

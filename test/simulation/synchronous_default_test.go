@@ -9,17 +9,22 @@ import (
 	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// createFormat3Groups returns written synchronous groups that have the witness of the scenario's group.
+// createFormat3Groups returns written synchronous groups that have the witness of the scenario's group,
+// and no remote_copies, in a cluster that has just been converted from format version 3.
 func (c *scenario) createFormat3Groups(names ...string) (groups []*groupModel) {
 	c.callFaultPercent = 0
-	c.startUpgradeFrom(3)
+	c.startUpgradeFrom(wire.MinLiveFormatVersion)
 	c.waitUntilWarning("1, including old-controller")
 	for _, name := range names {
 		g := c.createGroup(&epochvolv1.CreateVolumesRequest{
 			Names: []string{name}, Mode: "sync", Region: regionNames[east], StandbyRegion: regionNames[north],
+			RemoteCopies: 1,
 		})
+		c.task.SleepFor(5 * time.Second)
+		c.rewriteRecord(g, func(record *wire.GroupRecord) { record.RemoteCopies = 0 })
 		c.applyToVolumes(g, nbd.CommandWrite, g.record.Volumes)
 		groups = append(groups, g)
 	}
@@ -43,6 +48,9 @@ func TestUpgradeAddsOneSecondRemoteCopyAtATime(t *testing.T) {
 	runScenario(t, 1, untilEnd, func(c *scenario) {
 		groups := c.createFormat3Groups("declined", "orders", "payments", "stock")
 		declined, groups := groups[0], groups[1:]
+		if c.task.SleepFor(10 * time.Second); countTwoCopyGroups(groups) != 0 {
+			c.reportFailure("a second remote copy has begun before the last process was upgraded")
+		}
 		update := &epochvolv1.UpdateVolumeRequest{Name: "declined", RemoteCopies: 1}
 		requireCommand(c, (*coordinator.Coordinator).UpdateVolume, update)
 		c.blockBackfills()
@@ -62,6 +70,7 @@ func TestUpgradeAddsSecondRemoteCopyOnlyFromFreeSpace(t *testing.T) {
 	runScenario(t, 1, untilEnd, func(c *scenario) {
 		groups := c.createFormat3Groups("orders")
 		c.fillNodeExactly(c.witness, capacity.FurtherCopyLimit)
+		c.task.SleepFor(2 * time.Second) // The controller learns of the filler from a status.
 		c.quorum.outdatedControllers = nil
 		c.task.SleepFor(30 * time.Second)
 		c.requireRemoteCopies(groups[0], 1)

@@ -32,6 +32,15 @@ func (c *scenario) startUpgradeFrom(version uint32) {
 	c.applyTransaction(c.quorum.leader, quorum.Transaction{Changes: []quorum.Change{change}})
 }
 
+// rewriteRecord commits the record that an earlier release would have stored for g.
+func (c *scenario) rewriteRecord(g *groupModel, edit func(*wire.GroupRecord)) {
+	next := proto.CloneOf(g.record)
+	next.Version, next.Revision = next.Version+1, 0
+	edit(next)
+	change := quorum.Change{Key: quorum.GetGroupKey(next.Id), Value: wire.MarshalMessage(next)}
+	c.applyTransaction(c.quorum.leader, quorum.Transaction{Changes: []quorum.Change{change}})
+}
+
 func (c *scenario) requireFormatVersion(expected uint32) {
 	if actual := c.readClusterRecord().FormatVersion; actual != expected {
 		c.reportFailure("the format version is %d, expected %d", actual, expected)

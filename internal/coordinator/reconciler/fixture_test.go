@@ -38,7 +38,7 @@ func newFixture() *fixture {
 	f.Group = Group{Owner: f.nodes["east-1"].Member, IsServing: true, HasLowLag: true, IsMeasured: true}
 	f.Replicas = replicaset.Set{Owner: f.Owner, IsOwnerReported: true}
 	f.Policy = Policy{
-		HasMirror: true, MirrorContent: replicaset.Full, MirrorCopyRegion: "east", MayShareRegion: true,
+		HasMirror: true, MirrorContent: replicaset.Full, MirrorCopyRegion: "east",
 		NodeTimeout: 30 * time.Second, RebuildDelay: 10 * time.Minute,
 	}
 	f.addReplica("west-1", replicaset.Standby, replicaset.Counted, replicaset.Full)

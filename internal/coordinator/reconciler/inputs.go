@@ -33,8 +33,6 @@ type Policy struct {
 	WitnessContent replicaset.Content
 	// IsSynchronous means that the group has a synchronous volume.
 	IsSynchronous bool
-	// MayShareRegion permits two remote followers in one region. Earlier formats cannot record that.
-	MayShareRegion bool
 	// MoveRegion is the region that a planned move leads to, or empty.
 	MoveRegion string
 	// StandbyRegion is the region that the operator has chosen for the standby, or empty.
@@ -65,8 +63,6 @@ type Group struct {
 	HasMirrorFailed bool
 	// IsReadyToMove means that the move to Policy.MoveRegion can start now.
 	IsReadyToMove bool
-	// UnconfirmedFork is the epoch's fork if the floor may not be raised to it yet, and otherwise 0.
-	UnconfirmedFork uint64
 	// IsDegraded means that the remote stores hold the whole group, but a failover would wait.
 	IsDegraded bool
 	// IsStandbyUnproven means that no owner has reported the standby as complete since it got its

@@ -1,8 +1,6 @@
 package reconciler
 
 import (
-	"cmp"
-
 	"github.com/epochvol/epochvol/internal/replicaset"
 )
 
@@ -70,13 +68,6 @@ func (p *planner) selectRetirement(outgoing *replicaset.Replica) (replicaset.Act
 		return "", FloorUnchanged
 	}
 	// The owner cannot serve until the node of the lost store is named again.
-	counted := cmp.Or(p.Replicas.FindByRole(replicaset.Standby, replicaset.Counted),
-		p.Replicas.FindByRole(replicaset.Witness, replicaset.Counted))
-	if counted != nil && p.UnconfirmedFork != 0 {
-		p.addBlockedReason(outgoing.Node, "the owner waits for another region to confirm its writes through "+
-			"sequence %d, and node %s has lost its store. Start %s", p.UnconfirmedFork, outgoing.Node, counted.Node)
-		return "", FloorUnchanged
-	}
 	return replicaset.Retire, FloorFork
 }
 

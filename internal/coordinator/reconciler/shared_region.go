@@ -12,7 +12,7 @@ import (
 
 // isOnlyRemoteRegion reports whether no remote region other than region is active.
 func (p *planner) isOnlyRemoteRegion(region string) bool {
-	return p.Policy.MayShareRegion && !slices.ContainsFunc(p.cluster.ListActiveRegions(), func(other string) bool {
+	return !slices.ContainsFunc(p.cluster.ListActiveRegions(), func(other string) bool {
 		return other != region && other != p.Owner.Region
 	})
 }

@@ -222,10 +222,6 @@ func TestWitnessTransitions(t *testing.T) {
 		{"only grantor loses its store", loseLastGrantor, []string{
 			"stop-counting north-1", "retire north-1, add-counted north-1 witness, floor=fork",
 		}},
-		{"the same with an unconfirmed fork", func(f *fixture) {
-			loseLastGrantor(f)
-			f.UnconfirmedFork = 7
-		}, []string{"stop-counting north-1", "blocked north-1"}},
 	})
 }
 
@@ -440,10 +436,6 @@ func TestSharedRegionTransitions(t *testing.T) {
 		}
 	}
 	runTransitionTests(t, []transitionTest{
-		{"earlier format", func(f *fixture) {
-			f.Policy.MayShareRegion = false
-			f.failRegion("north")
-		}, []string{"stop-counting north-1"}},
 		{"silent standby", func(f *fixture) {
 			shareRegion(f)
 			f.stopNode("west-1", NodeDown)

@@ -68,13 +68,13 @@
     - file: internal/coordinator/allocation/remote_hole.go
       old: " || c.HasLostRemoteStore(previous, previous.Owner.Region)"
       new: ""
-- name: prefix-flag-in-earlier-format
-  rule: No record has is_remote_prefix_whole while an earlier controller could fail to clear it
-  test: TestFlushWaitsForHoleThatPrecedesTheUpgrade
+- name: synchronous-default-at-conversion
+  rule: The operator can decline a second remote copy until the last node is upgraded
+  test: TestUpgradeAddsOneSecondRemoteCopyAtATime
   edits:
-    - file: internal/coordinator/allocation/remote_hole.go
-      old: "if !c.HasFormatVersion(4) {"
-      new: "if false {"
+    - file: internal/coordinator/allocation/synchronous_default.go
+      old: "c.HasFormatVersion(5)"
+      new: "true"
 - name: witness-copy-evicted-late
   rule: A witness copy is evicted before its node refuses writes
   test: TestWitnessCopyIsEvictedBeforeItsNodeRefusesWrites

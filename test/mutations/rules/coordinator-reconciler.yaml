@@ -146,8 +146,8 @@
   test: TestFollowerAndThenOwnerFailWhileRegionIsDown
   edits:
     - file: internal/coordinator/reconciler/shared_region.go
-      old: "return p.Policy.MayShareRegion &&"
-      new: "return false &&"
+      old: "return !slices.ContainsFunc(p.cluster.ListActiveRegions(),"
+      new: "return false && !slices.ContainsFunc(p.cluster.ListActiveRegions(),"
 - name: mirror-copy-only-at-home
   rule: A failed-over volume gets a full mirror at once
   test: TestVolumeWithOneLocalCopyHasMirrorCopyUntilItsRegionReturns

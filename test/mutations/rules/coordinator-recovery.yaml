@@ -296,8 +296,8 @@
   test: TestStarvedOwnerResumesWhileItsMirrorFetches
   edits:
     - file: internal/coordinator/recovery/promotion_trigger.go
-      old: "if search.lacksConfirmedWrites() &&"
-      new: "if false &&"
+      old: "if search.lacksConfirmedWrites() {"
+      new: "if false {"
 - name: unfinished-copy-promoted
   rule: The standby takes over if the local copy's fetch exceeds node_timeout
   test: TestStandbyTakesOverIfTheMirrorsFetchExceedsTheNodeTimeout

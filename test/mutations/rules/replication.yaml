@@ -1326,8 +1326,8 @@
   test: TestRecordPrecedesResetOfDivergentStandby
   edits:
     - file: internal/replication/replica_reset.go
-      old: "if s.isMirror() || s.owner"
-      new: "if true || s.owner"
+      old: "if s.isMirror() {"
+      new: "if true {"
 - name: asynchronous-volume-waits-for-hole
   rule: An update to asynchronous mode ends the wait for a remote copy
   test: TestUpdateToAsynchronousModeEndsWaitForRemoteCopy
