@@ -82,7 +82,7 @@ func (h *serverHandshake) beginForwarding() {
 		h.server.confirmations.Store(connectionKey, state)
 	}
 	h.order.mutex.Lock()
-	h.order.proxies[h.connection] = struct{}{}
+	h.proxyElement = h.order.proxies.PushBack(h.connection)
 	h.order.mutex.Unlock()
 
 	info := byteOrder.AppendUint64(byteOrder.AppendUint16(nil, infoForwarding), connectionKey)
@@ -93,7 +93,6 @@ func (h *serverHandshake) beginForwarding() {
 // leaveWriteOrder is called once if c has an export.
 func (c *connection) leaveWriteOrder() {
 	server, volume := c.server, c.info.Volume
-	c.order.members.removeConnection(c)
 	if !c.features.hasForwarding {
 		server.releaseWriteOrder(volume)
 		return
@@ -102,7 +101,7 @@ func (c *connection) leaveWriteOrder() {
 		server.confirmations.Delete(c.forwarding.previous.connectionKey)
 	}
 	c.order.mutex.Lock()
-	delete(c.order.proxies, c)
+	c.order.proxies.Remove(c.proxyElement)
 	previous := c.order.retentionTimer
 	c.order.retentionTimer = time.AfterFunc(orderRetention, func() { server.releaseWriteOrder(volume) })
 	c.order.mutex.Unlock()

@@ -1,8 +1,7 @@
 package nbd
 
 import (
-	"errors"
-	"slices"
+	"container/list"
 	"sync"
 )
 
@@ -10,165 +9,119 @@ import (
 // depend on these checks: they only keep the writes before an NBD_CMD_DISC from being discarded.
 const maxCheckedPredecessorCount = 16
 
-// connectionList has the connections of one volume, oldest first, until their requests have completed.
+// connectionList has the connections of one volume that can still submit a modification.
+// No method takes time in proportion to their number.
 type connectionList struct {
-	mutex       sync.Mutex
-	connections []*connection
+	mutex sync.Mutex
+	// open holds each *connection whose client is not known to have closed, oldest first.
+	open list.List
+	// closed holds the others as *closedInput, in the order in which their close became known.
+	closed list.List
 }
 
-// addConnection returns the earlier connections.
-func (l *connectionList) addConnection(c *connection) (predecessors []*connection) {
+// listMembership is a connection's entry in its connectionList, whose mutex guards it.
+// At most one field is set.
+type listMembership struct {
+	open, closed *list.Element
+}
+
+// closedInput stands for consecutive connections whose clients have closed. Only the first of them
+// still has input.
+type closedInput struct {
+	// drained is closed once these connections, and all that precede them, have no input left.
+	// It is nil until a successor waits.
+	drained []chan struct{}
+}
+
+func (l *connectionList) listNewest() (newest []*connection) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	predecessors = slices.Clone(l.connections)
-	l.connections = append(l.connections, c)
-	return predecessors
+	element := l.open.Back()
+	for ; element != nil && len(newest) < maxCheckedPredecessorCount; element = element.Prev() {
+		newest = append(newest, element.Value.(*connection))
+	}
+	return newest
+}
+
+// addConnection returns a channel that is closed once each connection whose client is now known
+// to have closed has submitted or discarded its input. It returns nil if there is none.
+func (l *connectionList) addConnection(c *connection) (drained <-chan struct{}) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	c.membership.open = l.open.PushBack(c)
+	if l.closed.Len() == 0 {
+		return nil
+	}
+	last := l.closed.Back().Value.(*closedInput)
+	if len(last.drained) == 0 {
+		last.drained = append(last.drained, make(chan struct{}))
+	}
+	return last.drained[0]
+}
+
+// markClosed has no effect on a connection that the list lacks.
+func (l *connectionList) markClosed(c *connection) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if c.membership.open != nil {
+		l.open.Remove(c.membership.open)
+		c.membership = listMembership{closed: l.closed.PushBack(&closedInput{})}
+	}
 }
 
 func (l *connectionList) removeConnection(c *connection) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.connections = slices.DeleteFunc(l.connections, func(other *connection) bool { return other == c })
+	if c.membership.open != nil {
+		l.open.Remove(c.membership.open)
+	}
+	if c.membership.closed != nil {
+		l.removeClosed(c.membership.closed)
+	}
+	c.membership = listMembership{}
 }
 
-// findClosedPredecessors adds c to its volume's connections, and returns the earlier ones whose
-// clients are known to have closed.
-func (c *connection) findClosedPredecessors() (closed []*connection) {
+// removeClosed passes the successors of element to the entry before it. It requires l.mutex.
+func (l *connectionList) removeClosed(element *list.Element) {
+	previous := element.Prev()
+	channels := l.closed.Remove(element).(*closedInput).drained
+	if previous == nil {
+		for _, drained := range channels {
+			close(drained)
+		}
+		return
+	}
+	heir := previous.Value.(*closedInput)
+	if len(heir.drained) < len(channels) { // Copying the shorter slice bounds the total cost.
+		heir.drained, channels = channels, heir.drained
+	}
+	heir.drained = append(heir.drained, channels...)
+}
+
+// joinPredecessors adds c to its volume's connections, and sets c.predecessorsDrained.
+func (c *connection) joinPredecessors() {
 	if c.info.IsReadOnly {
-		return nil
+		return
 	}
-	predecessors := c.order.members.addConnection(c)
-	for index, other := range predecessors {
-		if len(predecessors)-index <= maxCheckedPredecessorCount {
-			other.checkPeerClosed()
-		}
-		if other.isPeerClosed.Load() {
-			closed = append(closed, other)
-		}
+	for _, other := range c.order.members.listNewest() {
+		other.checkPeerClosed()
 	}
-	return closed
+	c.predecessorsDrained = c.order.members.addConnection(c)
 }
 
-// awaitClosedPredecessors returns once each of those connections has submitted or discarded its input.
+// awaitClosedPredecessors returns once the clients that had closed at c's handshake have no input left.
 func (c *connection) awaitClosedPredecessors() {
+	if c.predecessorsDrained == nil {
+		return
+	}
 	var wait requestWait
 	c.beginWait(&wait, stageClosedPredecessor, requestHeader{}, nil)
 	defer c.endWait(&wait)
-	for _, other := range c.closedPredecessors {
-		awaitSignal(c.stopContext, other.inputEnded)
-	}
-	c.closedPredecessors = nil
+	awaitSignal(c.stopContext, c.predecessorsDrained)
 }
 
-// unansweredWrite is a modification that the export held at another connection's first request.
-type unansweredWrite struct {
-	offset, endOffset uint64
-	answered          chan struct{}
-	// mayBeResent is set before answered is closed. The export can complete a write in this way
-	// when another connection has resent it.
-	mayBeResent bool
-}
-
-func (w *unansweredWrite) markAnswered(result error) {
-	w.mayBeResent = errors.Is(result, ErrDisconnected)
-	close(w.answered)
-}
-
-func (w *unansweredWrite) isAnswered() bool {
-	select {
-	case <-w.answered:
-		return true
-	default:
-		return false
-	}
-}
-
-// listUnansweredWrites returns the submitted modifications of all connections but reader.
-func (l *connectionList) listUnansweredWrites(reader *connection) (writes []*unansweredWrite) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, c := range l.connections {
-		if c != reader {
-			writes = c.appendUnansweredWrites(writes)
-		}
-	}
-	return writes
-}
-
-func (c *connection) appendUnansweredWrites(writes []*unansweredWrite) []*unansweredWrite {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for wait := c.waits.next; wait != &c.waits; wait = wait.next {
-		if wait.stage != stageExport || !wait.header.command.IsModification() {
-			continue
-		}
-		if wait.write == nil {
-			endOffset := wait.header.offset + uint64(wait.header.length)
-			wait.write = &unansweredWrite{
-				offset: wait.header.offset, endOffset: endOffset, answered: make(chan struct{}),
-			}
-		}
-		writes = append(writes, wait.write)
-	}
-	return writes
-}
-
-// earlierWrites has the modifications of other connections that were unanswered at the first request
-// of a connection's newest client. A read waits for those that overlap it. Otherwise a closed
-// client's write could change data that its successor has read.
-type earlierWrites struct {
-	mutex  sync.Mutex
-	writes []*unansweredWrite
-	// readers has a goroutine for each waiting read.
-	readers sync.WaitGroup
-}
-
-func (c *connection) loadEarlierWrites() {
-	c.earlierWrites.mutex.Lock()
-	defer c.earlierWrites.mutex.Unlock()
-	c.earlierWrites.writes = c.order.members.listUnansweredWrites(c)
-}
-
-// findEarlierWrite returns nil unless request must wait.
-func (c *connection) findEarlierWrite(request *serverRequest) *unansweredWrite {
-	if request.Command != CommandRead && request.Command != CommandBlockStatus {
-		return nil
-	}
-	earlier := &c.earlierWrites
-	earlier.mutex.Lock()
-	defer earlier.mutex.Unlock()
-	mayBeResent := false
-	earlier.writes = slices.DeleteFunc(earlier.writes, func(write *unansweredWrite) bool {
-		isAnswered := write.isAnswered()
-		mayBeResent = mayBeResent || isAnswered && write.mayBeResent
-		return isAnswered
-	})
-	if mayBeResent {
-		earlier.writes = c.order.members.listUnansweredWrites(c)
-	}
-	for _, write := range slices.Backward(earlier.writes) {
-		if write.offset < request.Offset+uint64(request.Length) && request.Offset < write.endOffset {
-			return write
-		}
-	}
-	return nil
-}
-
-// submitAfterEarlierWrites does not block. The limit on unanswered requests bounds its goroutines.
-func (c *connection) submitAfterEarlierWrites(request *serverRequest) {
-	write := c.findEarlierWrite(request)
-	if write == nil {
-		c.submitRequest(request)
-		return
-	}
-	c.beginWait(&request.wait, stageWriteOrder, request.header, nil)
-	c.queuedCost.addRequest(request.header, 1)
-	c.earlierWrites.readers.Go(func() {
-		defer c.queuedCost.addRequest(request.header, -1)
-		if awaitSignal(c.stopContext, write.answered) {
-			c.submitAfterEarlierWrites(request)
-		} else {
-			c.discardRequest(request)
-		}
-	})
+// endInput is called once a connection that has an export will submit no further modification.
+func (c *connection) endInput() {
+	c.hasInputEnded.Store(true)
+	c.order.members.removeConnection(c)
 }

@@ -21,6 +21,7 @@ type serverRequest struct {
 	clientNumber    uint64
 	isFirstOfClient bool
 	wait            requestWait
+	unanswered      unansweredWrite
 	// onComplete is enqueueReply, bound once for all uses of the object.
 	onComplete func(*Request)
 }

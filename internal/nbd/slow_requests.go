@@ -52,8 +52,6 @@ type requestWait struct {
 	request *Request
 	// submitted contains request, once the export has it.
 	submitted *serverRequest
-	// write is nil unless the reads of another connection may wait for the request.
-	write *unansweredWrite
 }
 
 // beginWait appends wait to the list. If it is there already, it only changes its stage.

@@ -32,6 +32,7 @@ func (o *owner) enqueueWrite(w *write) {
 	o.group.recordWrite()
 	o.classifyWrite(w)
 	o.waitingWrites.pushBack(w)
+	w.handle.waitingWriteCount++
 	o.loadEdges(o.waitingWrites.count - 1)
 	o.scheduleAdmission()
 }
@@ -121,7 +122,7 @@ func (e *Engine) selectAdmissionTurn() *fairqueue.Flow[*owner] {
 
 // hasWriteReady reports whether the first waiting write needs only the node's shared resources.
 func (o *owner) hasWriteReady(now time.Duration) bool {
-	if o.waitingWrites.count == 0 || !o.canServe(now) {
+	if o.waitingWrites.count == 0 || o.isCancellationScheduled || !o.canServe(now) {
 		return false
 	}
 	w := *o.waitingWrites.getItem(0)
@@ -186,6 +187,7 @@ func (e *Engine) resumeAdmission() {
 
 func (o *owner) admitWrite(w *write, now time.Duration) {
 	defer o.releaseEdges(w)
+	w.handle.waitingWriteCount--
 	if w.growth.isRefused {
 		w.request.CompleteRequest(blockio.ErrNoSpace)
 		return
@@ -206,20 +208,4 @@ func (o *owner) admitWrite(w *write, now time.Duration) {
 	o.updateEdgeBlocks(&w.record)
 	o.engine.metrics.WriteCount++
 	o.engine.metrics.WrittenBlockCount += uint64(len(w.record.Checksums))
-}
-
-// cancelWrites drops the waiting writes of a closed handle, so that none takes effect after a later connection's.
-func (o *owner) cancelWrites(handle *Handle) {
-	for range o.waitingWrites.count {
-		if w := o.waitingWrites.popFront(); w.handle != handle {
-			o.waitingWrites.pushBack(w)
-		} else {
-			o.releaseEdges(w)
-			w.request.CompleteRequest(blockio.ErrDisconnected)
-		}
-	}
-	for index := range maxPreparedWriteCount {
-		o.loadEdges(index)
-	}
-	o.scheduleAdmission()
 }

@@ -52,7 +52,7 @@ type group struct {
 	isCopyingArchive bool
 
 	temporaryPins []*temporaryPin
-	handles       []*Handle
+	handles       handleSet
 	limiters      []*volumeLimiter
 	readFlow      groupFlow[queuedRead]
 	// publishedTenant is summary.tenant, for other goroutines.

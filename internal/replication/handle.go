@@ -39,10 +39,12 @@ type Handle struct {
 	openTime      time.Duration
 	limiter       *volumeLimiter
 	tenantMetrics tenantMetricsCache
-	// index is the position in group.handles.
-	index int
-	// hasSubmittedWrite spares other handles the search of all waiting writes when they close.
-	hasSubmittedWrite bool
+	// These are the handle's positions in the slices of its handleSet.
+	index, sessionIndex, watcherIndex int
+	// waitingWriteCount is the number of the handle's writes in owner.waitingWrites.
+	waitingWriteCount int
+	// isThrottled means that limiter holds a request of the handle. The limiter's mutex guards it.
+	isThrottled bool
 	// openSequence is the owner's last sequence when the handle opened.
 	openSequence store.Sequence
 	// lastInheritedNumber is the highest write number that the session's earlier connections left in the log.
@@ -82,8 +84,8 @@ func (e *Engine) OpenHandle(target Target, connection Connection, disconnect fun
 	if err := h.loadReceipts(); err != nil {
 		return nil, err
 	}
-	h.limiter, h.index = g.openLimiter(target.Volume.Id), len(g.handles)
-	g.handles = append(g.handles, h)
+	h.limiter = g.openLimiter(target.Volume.Id)
+	g.handles.addHandle(h)
 	g.publishTenant()
 	return h, nil
 }
@@ -108,19 +110,17 @@ func (h *Handle) bindSource(drillID uint64) {
 
 // closeEarlierConnections fails if the session has a later connection to the volume.
 func (h *Handle) closeEarlierConnections() error {
-	sessionID, number := h.connection.SessionID, h.connection.ConnectionNumber
-	if sessionID == 0 {
+	others, number := h.group.handles.sessions[h.getSessionKey()], h.connection.ConnectionNumber
+	if len(others) == 0 {
 		return nil
 	}
-	for _, other := range slices.Clone(h.group.handles) {
-		if other.connection.SessionID != sessionID || other.volume != h.volume {
-			continue
-		}
-		if other.connection.ConnectionNumber > number {
-			return fmt.Errorf("%w: connection %d of the session has replaced connection %d",
-				blockio.ErrExportRefused, other.connection.ConnectionNumber, number)
-		}
-		if other.connection.ConnectionNumber < number {
+	otherNumber := others[0].connection.ConnectionNumber
+	if otherNumber > number {
+		return fmt.Errorf("%w: connection %d of the session has replaced connection %d",
+			blockio.ErrExportRefused, otherNumber, number)
+	}
+	if otherNumber < number {
+		for _, other := range slices.Clone(others) {
 			other.closeConnection()
 		}
 	}
@@ -129,20 +129,12 @@ func (h *Handle) closeEarlierConnections() error {
 
 // closeInvalidHandles disconnects the clients of a fenced epoch, a revoked export or a released pin.
 func (g *group) closeInvalidHandles() {
-	for _, h := range slices.Clone(g.handles) {
+	for _, h := range slices.Clone(g.handles.all) {
 		h.startDrainIfExcluded()
 		if g.engine.isStopped || h.isRevoked() || !h.isSourceHeld() {
 			h.closeConnection()
 		}
 	}
-}
-
-// removeHandle takes constant time, since thousands of connections can close at once.
-func (g *group) removeHandle(h *Handle) {
-	lastIndex := len(g.handles) - 1
-	last := g.handles[lastIndex]
-	g.handles[h.index], last.index = last, h.index
-	g.handles = slices.Delete(g.handles, lastIndex, lastIndex+1)
 }
 
 // IsClosed reports whether the handle has stopped accepting requests.
@@ -154,10 +146,10 @@ func (h *Handle) Close() {
 		return
 	}
 	h.isClosed = true
-	h.group.removeHandle(h)
+	h.group.handles.removeHandle(h)
 	h.limiter.cancelRequest(h)
-	if h.hasSubmittedWrite {
-		h.owner.cancelWrites(h)
+	if h.waitingWriteCount > 0 {
+		h.owner.scheduleCancellation()
 	}
 	if h.isDraining {
 		h.owner.endDrain(h.volume)

@@ -34,7 +34,7 @@ func (g *group) queueBlockingRead(dataBytes int, read func() error, done func(er
 // replicas hold. The engine of a node with missing files outlives its store.
 func (g *group) closeHandlesIfStoreFailed(readError error) {
 	if errors.Is(readError, store.ErrFailed) || errors.Is(readError, store.ErrInconsistent) {
-		for _, h := range slices.Clone(g.handles) {
+		for _, h := range slices.Clone(g.handles.all) {
 			h.closeConnection()
 		}
 	}

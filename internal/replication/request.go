@@ -52,7 +52,6 @@ func (h *Handle) PrepareWrite(request *blockio.Request, kind store.RecordKind) P
 // SubmitWrite queues prepared for a sequence. It requires an open handle of a live volume.
 func (h *Handle) SubmitWrite(prepared PreparedWrite) {
 	h.startRequest(prepared.write.request)
-	h.hasSubmittedWrite = true
 	h.owner.submitWrite(prepared.write)
 }
 

@@ -9,7 +9,12 @@ import "github.com/epochvol/epochvol/internal/receipt"
 const noticeIntervalCount = receipt.MaxSessionCount / 2
 
 // WatchSequences is nbd.SequenceWatcher.WatchSequences.
-func (h *Handle) WatchSequences(notify func(sequence uint64)) { h.notifySequence = notify }
+func (h *Handle) WatchSequences(notify func(sequence uint64)) {
+	if h.notifySequence == nil && !h.isClosed {
+		h.notifySequence = notify
+		h.group.handles.addWatcher(h)
+	}
+}
 
 // notifyWatchers is called for each value of o.acknowledged.
 func (o *owner) notifyWatchers() {
@@ -20,8 +25,8 @@ func (o *owner) notifyWatchers() {
 
 // sendSequenceNotices reports o.acknowledged to each watcher that has no notice of it yet.
 func (o *owner) sendSequenceNotices() {
-	for _, h := range o.group.handles {
-		if h.owner == o && h.notifySequence != nil && h.noticeSequence < o.acknowledged {
+	for _, h := range o.group.handles.watchers {
+		if h.owner == o && h.noticeSequence < o.acknowledged {
 			h.noticeSequence = o.acknowledged
 			h.notifySequence(uint64(o.acknowledged))
 		}

@@ -14,7 +14,7 @@ func (g *group) applySettings() {
 		return
 	}
 	catalog := g.getCatalog()
-	for _, h := range g.handles {
+	for _, h := range g.handles.all {
 		h.isSynchronous = catalog.FindVolume(uint32(h.volume)).GetIsSynchronous()
 	}
 	g.owner.upgradeHeldFlushes(catalog)

@@ -37,7 +37,7 @@ func (o *owner) endUnstorableRequests(now time.Duration) {
 
 // disconnectVolume closes the volume's writable handles that were open at openTime.
 func (g *group) disconnectVolume(volume store.VolumeID, openTime time.Duration) {
-	for _, h := range slices.Clone(g.handles) {
+	for _, h := range slices.Clone(g.handles.all) {
 		if h.volume == volume && h.owner != nil && h.openTime <= openTime {
 			h.closeConnection()
 		}

@@ -149,7 +149,7 @@ func (e *Engine) collectTenantMetrics() map[string]TenantMetrics {
 		isUsed[o.usage.tenant.metrics] = true
 	}
 	for _, g := range e.groups {
-		for _, h := range g.handles {
+		for _, h := range g.handles.all {
 			isUsed[h.tenantMetrics.metrics] = true
 		}
 	}

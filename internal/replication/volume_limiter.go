@@ -26,7 +26,9 @@ type volumeLimiter struct {
 	mutex sync.Mutex
 	limit flow.RateLimit
 	// waiting is sorted by finishTime, and has at most one request of each handle.
-	waiting []throttledRequest
+	// closedCount of them belong to closed handles, but never the first.
+	waiting     []throttledRequest
+	closedCount int
 	// virtualTime is the finishTime of the last installment that has waited.
 	virtualTime time.Duration
 	// timerTime is when the current timer is due, or 0. Timers that it has replaced do nothing.
@@ -108,13 +110,20 @@ func (l *volumeLimiter) enqueueRequest(request throttledRequest) {
 	request.finishTime = l.virtualTime + l.limit.GetInstallmentTime(request.owedBytes)
 	index := sort.Search(len(l.waiting), func(index int) bool { return l.waiting[index].finishTime > request.finishTime })
 	l.waiting = slices.Insert(l.waiting, index, request)
+	request.handle.isThrottled = true
 }
 
-// cancelRequest forgets the request of a closed handle.
+// cancelRequest forgets the request of a closed handle, in amortized constant time.
 func (l *volumeLimiter) cancelRequest(h *Handle) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.waiting = slices.DeleteFunc(l.waiting, func(r throttledRequest) bool { return r.handle == h })
+	if h.isThrottled {
+		l.closedCount++
+	}
+	if 2*l.closedCount > len(l.waiting) {
+		l.waiting = slices.DeleteFunc(l.waiting, func(r throttledRequest) bool { return r.handle.isClosed })
+		l.closedCount = 0
+	}
 	l.resumeRequests()
 }
 
@@ -145,9 +154,14 @@ func (l *volumeLimiter) handleTimer(dueTime time.Duration) {
 // resumeRequests runs on the loop, and requires l.mutex.
 func (l *volumeLimiter) resumeRequests() {
 	now := l.loop.GetMonotonicTime()
-	for len(l.waiting) > 0 && l.chargeInstallment(now, &l.waiting[0]) {
+	for len(l.waiting) > 0 && (l.waiting[0].handle.isClosed || l.chargeInstallment(now, &l.waiting[0])) {
 		request := l.waiting[0]
 		l.waiting[0], l.waiting = throttledRequest{}, l.waiting[1:]
+		request.handle.isThrottled = false
+		if request.handle.isClosed {
+			l.closedCount = max(l.closedCount-1, 0) // A request can arrive after its handle has closed.
+			continue
+		}
 		l.virtualTime = request.finishTime
 		if request.owedBytes > 0 {
 			l.enqueueRequest(request)

@@ -155,9 +155,17 @@
   package: ./internal/nbd
   test: TestSuccessorsReadWaitsForAWriteThatTheExportHolds
   edits:
-    - file: internal/nbd/server_predecessors.go
+    - file: internal/nbd/server_earlier_writes.go
       old: "if mayBeResent {"
       new: "if false {"
+- name: closed-handles-write-is-admitted
+  rule: No write gets a sequence between a handle's close and the removal of its waiting writes
+  package: ./internal/replication
+  test: TestClosedHandlesWritesGetNoSequence
+  edits:
+    - file: internal/replication/admission.go
+      old: " || o.isCancellationScheduled"
+      new: ""
 - name: successor-overtakes-disconnection
   rule: A new connection waits for the writes before a closed client's DISC
   package: ./internal/nbd
