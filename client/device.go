@@ -134,9 +134,9 @@ type deviceRequest struct {
 	element    *list.Element
 	submitTime time.Time
 	// minSequence is the lowest sequence that a write can have. It is 0 until the write is first sent.
-	minSequence                 uint64
-	client                      *ForwardedClient
-	isFirstAccess, isFirstWrite bool
+	minSequence   uint64
+	client        *ForwardedClient
+	isFirstAccess bool
 }
 
 // OpenDevice connects to the volume name. If a failover or a move is under way, it waits for the new
@@ -316,9 +316,6 @@ func (d *Device) enqueueRequest(request *Request, client *ForwardedClient) error
 	}
 	if nbd.AccessesData(request.Command) && !client.hasAccessedData {
 		pending.isFirstAccess, client.hasAccessedData = true, true
-	}
-	if request.Command.IsModification() && !client.hasWritten {
-		pending.isFirstWrite, client.hasWritten = true, true
 	}
 	pending.element = d.pending.PushBack(pending)
 	d.window.addRequest(pending)

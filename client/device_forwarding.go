@@ -20,8 +20,8 @@ type ForwardedClient struct {
 	confirmOpen func(isRequired bool) (isConfirmed bool, _ error)
 
 	// Device.mutex guards these.
-	confirmedPosition                       nbd.OrderPosition
-	hasAccessedData, hasWritten, isCanceled bool
+	confirmedPosition           nbd.OrderPosition
+	hasAccessedData, isCanceled bool
 	// hasDeclinedCheck means that the client permits few more checks until one of its writes is answered.
 	hasDeclinedCheck bool
 }
@@ -213,7 +213,7 @@ func (d *Device) answerProbe(ctx context.Context, connection *nbd.Client, writeN
 			discardedNumbers = append(discardedNumbers, lastWriteNumber)
 		}
 	}
-	if d.connection != connection || lastWriteNumber == 0 || !connection.CanConfirmWrites() {
+	if d.connection != connection || lastWriteNumber == 0 {
 		_ = connection.Close()
 		return
 	}

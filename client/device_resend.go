@@ -102,7 +102,6 @@ func (d *Device) sendRequests() {
 		origin := nbd.WriteOrigin{
 			ConfirmedPosition: request.client.confirmedPosition,
 			IsFirstAccess:     request.isFirstAccess,
-			IsFirstWrite:      request.isFirstWrite,
 		}
 		d.connection.ForwardRequest(&request.attempt, origin)
 	}

@@ -74,8 +74,8 @@ func startClient(socket net.Conn, handshake *clientHandshake) *Client {
 		unsent:          new(outputBatch),
 		sending:         new(outputBatch),
 	}
-	if handshake.forwardingVersion != 0 {
-		client.forwarding.version, client.forwarding.position = handshake.forwardingVersion, handshake.orderPosition
+	if handshake.options.UseForwarding {
+		client.forwarding.isNegotiated, client.forwarding.position = true, handshake.orderPosition
 		client.forwarding.probes = make(chan uint64, 1)
 	}
 	client.reader, client.writer = socketio.GetHandlers(socket)

@@ -135,8 +135,7 @@ type clientHandshake struct {
 	hasSequences      bool
 	hasBlockStatus    bool
 
-	forwardingVersion uint32
-	orderPosition     OrderPosition
+	orderPosition OrderPosition
 }
 
 // beginOptions exchanges the greeting, and starts TLS if the URI requires it.

@@ -22,7 +22,7 @@ const (
 	forwardingOptionVersion = 3
 
 	infoForwarding      = 0x4546 // "EF"
-	forwardingInfoBytes = 26     // type(2) connectionKey(8) orderID(8) acceptCount(8)
+	forwardingInfoBytes = 26     // type(2) reserved(8) orderID(8) acceptCount(8)
 
 	// An order notice has the layout of a write's reply, with the probed write's number, or 0, as its
 	// epoch, and Server.acceptCount as its sequence.
@@ -36,8 +36,6 @@ const (
 
 // forwardingState is the server's state of a proxy's connection.
 type forwardingState struct {
-	// previous is nil unless the proxy has previousForwardingVersion.
-	previous *previousForwardingState
 	// confirmedNumber applies to the writes that lastConfirmation covers. Both belong to the goroutine
 	// that submits.
 	lastConfirmation confirmation
@@ -63,29 +61,26 @@ func (h *serverHandshake) handleForwarding(data []byte) {
 		h.refuseOption(replyErrorUnsupported, "the forwarding option must follow the session and resend options")
 		return
 	}
-	version, previous := uint32(forwardingOptionVersion), (*previousForwardingState)(nil)
-	if len(data) == forwardingOptionBytes && byteOrder.Uint32(data) == previousForwardingVersion {
-		version, previous = previousForwardingVersion, &previousForwardingState{connectionKey: generateKey()}
+	if len(data) == forwardingOptionBytes && byteOrder.Uint32(data) < forwardingOptionVersion {
+		h.refuseOption(replyErrorUnsupported,
+			"forwarding option has version=%d, expected %d: upgrade epochvol on the host of this shared "+
+				"attachment to the release of the nodes, and restart its `attach` or host service",
+			byteOrder.Uint32(data), forwardingOptionVersion)
+		return
 	}
-	if h.answerPrivateOption("forwarding", data, version, forwardingOptionBytes) {
-		h.features.hasForwarding, h.forwarding.previous = true, previous
+	if h.answerPrivateOption("forwarding", data, forwardingOptionVersion, forwardingOptionBytes) {
+		h.features.hasForwarding = true
 	}
 }
 
 // beginForwarding adds the forwarding information to the reply to GO.
 func (h *serverHandshake) beginForwarding() {
-	state := &h.forwarding
-	state.confirmations = make(chan confirmation, 1)
-	var connectionKey uint64
-	if state.previous != nil {
-		connectionKey = state.previous.connectionKey
-		h.server.confirmations.Store(connectionKey, state)
-	}
+	h.forwarding.confirmations = make(chan confirmation, 1)
 	h.order.mutex.Lock()
 	h.proxyElement = h.order.proxies.PushBack(h.connection)
 	h.order.mutex.Unlock()
 
-	info := byteOrder.AppendUint64(byteOrder.AppendUint16(nil, infoForwarding), connectionKey)
+	info := byteOrder.AppendUint64(byteOrder.AppendUint16(nil, infoForwarding), 0)
 	info = byteOrder.AppendUint64(byteOrder.AppendUint64(info, h.orderID), h.server.acceptCount.Load())
 	h.appendOptionReply(replyInfo, info)
 }
@@ -96,9 +91,6 @@ func (c *connection) leaveWriteOrder() {
 	if !c.features.hasForwarding {
 		server.releaseWriteOrder(volume)
 		return
-	}
-	if c.forwarding.previous != nil {
-		server.confirmations.Delete(c.forwarding.previous.connectionKey)
 	}
 	c.order.mutex.Lock()
 	c.order.proxies.Remove(c.proxyElement)
@@ -124,7 +116,7 @@ func (s *replySender) appendOrderNotice() {
 	}
 	notice := c.newServerRequest(requestHeader{command: CommandWrite, cookie: orderNoticeCookie}, budgetUsage{})
 	notice.Epoch = c.forwarding.probedWriteNumber.Swap(0)
-	if notice.Epoch != 0 && c.forwarding.previous == nil {
+	if notice.Epoch != 0 {
 		c.forwarding.isConfirmationDue.Store(true)
 	}
 	notice.Sequence = c.server.acceptCount.Load()

@@ -23,15 +23,13 @@ func (p OrderPosition) IsAtLeast(other OrderPosition) bool {
 type WriteOrigin struct {
 	// ConfirmedPosition was received before a moment at which the client was open.
 	ConfirmedPosition OrderPosition
-	// IsFirstAccess marks the client's first request for which AccessesData is true. A server with
-	// previousForwardingVersion gets IsFirstWrite instead.
-	IsFirstAccess, IsFirstWrite bool
+	// IsFirstAccess marks the client's first request for which AccessesData is true.
+	IsFirstAccess bool
 }
 
 // clientForwarding is the proxy's end of the forwarding option.
 type clientForwarding struct {
-	// version is 0 without the option.
-	version uint32
+	isNegotiated bool
 	// position is from the reply to GO.
 	position          OrderPosition
 	noticeAcceptCount atomic.Uint64
@@ -39,13 +37,7 @@ type clientForwarding struct {
 }
 
 func (h *clientHandshake) negotiateForwarding() error {
-	h.forwardingVersion = forwardingOptionVersion
-	_, refusal, err := h.exchangeOption(optionForwarding, byteOrder.AppendUint32(nil, h.forwardingVersion))
-	if refusal == nil {
-		return err
-	}
-	h.forwardingVersion = previousForwardingVersion
-	return h.requireOption("forwarding", optionForwarding, byteOrder.AppendUint32(nil, h.forwardingVersion))
+	return h.requireOption("forwarding", optionForwarding, byteOrder.AppendUint32(nil, forwardingOptionVersion))
 }
 
 func findOrderPosition(replies [][]byte) OrderPosition {
@@ -56,10 +48,6 @@ func findOrderPosition(replies [][]byte) OrderPosition {
 	}
 	return OrderPosition{}
 }
-
-// CanConfirmWrites returns false for a server with previousForwardingVersion. A proxy answers its
-// probe with a new connection, on which the writes have their new WriteOrigin.ConfirmedPosition.
-func (c *Client) CanConfirmWrites() bool { return c.forwarding.version == forwardingOptionVersion }
 
 // GetOrderPosition returns the last position that the server has sent.
 func (c *Client) GetOrderPosition() OrderPosition {
@@ -124,13 +112,11 @@ func (r *replyReader) decodeOrderNotice() error {
 
 // appendHeader requires c.mutex.
 func (c *Client) appendHeader(header requestHeader, origin WriteOrigin) {
-	version := c.forwarding.version
-	if version == forwardingOptionVersion && origin.IsFirstAccess ||
-		version == previousForwardingVersion && origin.IsFirstWrite {
+	if c.forwarding.isNegotiated && origin.IsFirstAccess {
 		header.flags |= flagFirstOfClient
 	}
 	c.unsent.headers = appendRequestHeader(c.unsent.headers, header, c.hasWriteNumbers)
-	if version == 0 {
+	if !c.forwarding.isNegotiated {
 		return
 	}
 	if origin.ConfirmedPosition.OrderID == c.forwarding.position.OrderID {

@@ -55,9 +55,7 @@ type skippedRequests struct {
 
 // decodeProxyRequest returns false if header starts a request that is to be executed.
 func (d *requestDecoder) decodeProxyRequest(header requestHeader) (isConsumed bool, _ error) {
-	switch state, first := &d.connection.forwarding, &d.skipped.first; {
-	case header.command == commandConfirm && state.previous != nil:
-		state.acceptNumberedConfirmation(header.cookie, header.offset)
+	switch first := &d.skipped.first; {
 	case header.command == commandConfirm:
 		return true, d.decodeConfirmation(header)
 	case header.command == commandDiscard:

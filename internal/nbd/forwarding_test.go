@@ -2,7 +2,9 @@ package nbd_test
 
 import (
 	"context"
+	"encoding/binary"
 	"log/slog"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -205,24 +207,17 @@ func TestConfirmationWithoutProbeEndsTheConnection(t *testing.T) {
 	nbdtest.ReceiveValue(t, proxy.GetClosedChannel())
 }
 
-func TestProxyOfPreviousVersionConfirmsOnSecondConnection(t *testing.T) {
-	const session, resend, forwarding, confirmation = 0x45505653, 0x4550564e, 0x45505646, 0x45505643
-	const optionGo, replyAck, replyInfo, replyMagic = 7, 1, 3, "EPVR"
-	f := startFixture(t, nbd.ServerOptions{})
-	proxy := f.dialRaw(t)
-	proxy.sendFields(encodeOption(session, uint32(1), uint64(1), uint64(1)), encodeOption(resend, uint32(1), uint64(0)),
-		encodeOption(forwarding, uint32(2)), encodeOption(optionGo, uint32(4), "disk", uint16(0)))
-	for _, option := range []uint32{session, resend, forwarding} {
-		proxy.expectOptionReply(option, replyAck)
+func TestProxyOfVersion2IsRefusedWithTheUpgradeStep(t *testing.T) {
+	const session, resend, forwarding = 0x45505653, 0x4550564e, 0x45505646
+	const replyAck, replyUnsupported = 1, uint32(1<<31 | 1)
+	proxy := startFixture(t, nbd.ServerOptions{}).dialRaw(t)
+	proxy.sendFields(encodeOption(session, uint32(1), uint64(1), uint64(1)),
+		encodeOption(resend, uint32(1), uint64(0)), encodeOption(forwarding, uint32(2)))
+	proxy.expectOptionReply(session, replyAck)
+	proxy.expectOptionReply(resend, replyAck)
+	proxy.expectFields(uint64(0x3e889045565a9), uint32(forwarding), replyUnsupported)
+	message := string(proxy.receiveBytes(int(binary.BigEndian.Uint32(proxy.receiveBytes(4)))))
+	if expected := "version=2, expected 3: upgrade epochvol on the host"; !strings.Contains(message, expected) {
+		t.Errorf("the refusal is %q, expected it to contain %q", message, expected)
 	}
-	proxy.expectOptionReply(optionGo, replyInfo)
-	proxy.expectOptionReply(optionGo, replyInfo)
-	connectionKey := proxy.receiveBytes(20 + 26)[22:30]
-	proxy.expectOptionReply(optionGo, replyAck)
-
-	proxy.sendFields(encodeRequest(0, 1, 0, 3), uint64(1), uint64(1), uint64(0), "one")
-	proxy.expectFields(replyMagic, uint32(0), uint64(1), uint64(1), uint64(1))
-	f.dialRaw(t).sendFields(encodeOption(confirmation, uint32(1), connectionKey, uint64(1), uint64(1)))
-	proxy.expectFields(replyMagic, uint32(0), uint64(77))
-	f.expectContent(t, "one")
 }

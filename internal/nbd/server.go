@@ -97,8 +97,6 @@ type Server struct {
 	listingSemaphores sync.Map
 	// acceptCount is the acceptNumber of the newest connection, or client of a proxy.
 	acceptCount atomic.Uint64
-	// confirmations has the *forwardingState of each connectionKey with previousForwardingVersion.
-	confirmations sync.Map
 
 	mutex           sync.Mutex
 	connectionCount int
