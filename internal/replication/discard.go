@@ -29,6 +29,8 @@ const (
 	discardRelayedLog
 	// discardDivergentCopy is a replica whose digest has just differed from the owner's.
 	discardDivergentCopy
+	// discardAbandonedFetch is the versions that precede the ranges of a witness, and belong to none.
+	discardAbandonedFetch
 )
 
 // canDiscard reports whether the remaining copies are proven to replace the part kind of the replica.
@@ -60,6 +62,8 @@ func (g *group) canDiscard(kind discardKind) bool {
 		isStandbyLost := standby != nil && e.isStoreLost(standby)
 		isWitness := g.membership.GetLoadRole() == wire.Role_ROLE_WITNESS
 		return g.hasOwnerStream() && !g.inbound.isFlowing && isWitness && !isStandbyLost
+	case discardAbandonedFetch:
+		return g.membership.GetLoadRole() == wire.Role_ROLE_WITNESS && !g.holdsRemoteCopy()
 	default:
 		standby := record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember()
 		isWitness := g.membership != nil && !g.holdsRemoteCopy() // A retired one cannot tell the owner.

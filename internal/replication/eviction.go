@@ -175,11 +175,12 @@ func (g *group) evictCopy() {
 	e, end := g.engine, g.metadata.OptionalCopy.End
 	e.logger.Warn("writes need the space of a rebuilt standby, which becomes a witness again",
 		"group", g.id, "dropped_through", end)
-	g.changeCount++
+	permit := g.requestDiscard(discardRebuiltCopy)
 	g.temporaryPins, g.metadata.Holes = nil, nil
 	g.metadata.OptionalCopy = &wire.OptionalCopy{End: end, IsEvicted: true}
 	g.saveMetadata()
-	e.store.DropPrefix(g.id, store.Sequence(end))
+	permit.dropPrefix(store.Sequence(end))
+	g.changeCount++
 	g.applyPins()
 	g.reconcileHoles()
 	g.closeInvalidHandles()

@@ -152,20 +152,6 @@ func (g *group) appendRecord(record *store.Record) {
 	g.end = record.Sequence
 }
 
-// discardData empties the replica. Its metadata and saved lost writes remain.
-func (g *group) discardData() { g.discardAfter(0) }
-
-// discardAfter removes everything above end, which is 0 or the end of the first range.
-func (g *group) discardAfter(end store.Sequence) {
-	g.changeCount++
-	g.temporaryPins, g.metadata.Holes = nil, nil
-	g.saveMetadata()
-	g.engine.store.CutReplica(g.id, end, 0)
-	g.reloadRanges()
-	g.applyPins()
-	g.closeInvalidHandles()
-}
-
 // adoptRecord applies a committed record, from any source. It returns the group, or nil if
 // the node knows that the record no longer names it, or a rebuild has fenced its epoch.
 func (e *Engine) adoptRecord(record *wire.GroupRecord) *group {
@@ -340,9 +326,8 @@ func (g *group) applyRole() {
 	default:
 		g.scheduleConfirmation() // The record decides whether the mirror holds a copy.
 	}
-	keepsData := record.Owner.Node == e.options.NodeName || entry != nil && !g.isMirrorCopyObsolete(entry)
-	if !keepsData && g.end > 0 {
-		g.discardData()
+	if permit := g.findOrderedDiscard(); permit != nil && g.end > 0 {
+		permit.discardData()
 	}
 	g.attachBase()
 	g.reconcileHoles()

@@ -202,8 +202,10 @@ func (g *group) extendMirrorCopy() {
 		g.appendRecord(g.mirror.getRecord(g.end + 1))
 		return
 	}
-	if ranges := g.getRanges(); len(ranges) >= maxMirrorRangeCount && g.canDiscard(discardMirrorCopy) {
-		g.discardAfter(ranges[0].End)
+	if ranges := g.getRanges(); len(ranges) >= maxMirrorRangeCount {
+		if permit := g.requestDiscard(discardMirrorCopy); permit != nil {
+			permit.discardAfter(ranges[0].End)
+		}
 	}
 	g.beginRange(g.mirror.start)
 	g.scheduleConfirmation()

@@ -139,7 +139,7 @@ func (g *group) evictMirrorCopy(now time.Duration) {
 	e.mirrors.freeingDeadline = now + mirrorFreeingDelay
 	g.mirrorCopy.sizeBytes = 0
 	g.mirrorCopy.evictedVersion = g.metadata.Record.Version
-	g.discardData()
+	g.requestDiscard(discardMirrorCopy).discardData()
 	e.requestMirrorCommit()
 	g.scheduleConfirmation()
 	e.scheduler.SpawnTask(func(task *eventloop.Task) {

@@ -166,22 +166,16 @@ func (r *receiver) applyCommand(command *wire.StreamCommand) {
 		released := &wire.SequenceRange{Start: command.ReleaseAfter, End: command.ReleaseThrough}
 		isRedundant := g.end <= store.Sequence(released.End) && containsRanges(released, transfer.EncodeRanges(g.getRanges()))
 		isExpired := command.ReleaseExpiryNanoseconds != nil && int64(r.engine.getTime()) >= *command.ReleaseExpiryNanoseconds
-		if isRedundant && !isExpired && g.canDiscard(discardReleasedLog) {
-			g.discardData()
+		if permit := g.requestDiscard(discardReleasedLog); isRedundant && !isExpired && permit != nil {
+			permit.discardData()
 		}
 		g.scheduleConfirmation()
 	case command.WitnessBackfill != nil:
 		if g.membership.GetLoadRole() == wire.Role_ROLE_WITNESS && g.inbound.isFlowing && !g.isReferenceCopy() {
 			g.transfer.StartWitnessBackfill(command.WitnessBackfill)
 		}
-	case command.IsReset && !g.canDiscard(discardDivergentCopy): // The next comparison repeats the command.
-	case command.IsReset && g.mirror != nil:
-		g.discardData()
-		g.scheduleConfirmation()
 	case command.IsReset:
-		g.discardData()
-		g.endProof.isProven = false // The next StreamStart covers the records that this replica has confirmed.
-		g.stopStream()
+		g.resetDivergentCopy()
 	case command.PinSequence != nil && g.inbound.isFlowing:
 		g.transfer.PinForDigest(store.Sequence(*command.PinSequence))
 	}

@@ -185,10 +185,13 @@ func (g *group) discardRelayedRanges() {
 	hasRelayedData := slices.ContainsFunc(g.getRanges(), func(held store.Range) bool {
 		return held.Start < min(held.End, end)
 	})
-	if hasRelayedData && progress.GetIsRelayed() && g.canDiscard(discardRelayedLog) {
+	if !hasRelayedData || !progress.GetIsRelayed() {
+		return
+	}
+	if permit := g.requestDiscard(discardRelayedLog); permit != nil {
 		g.closePinnedReaders() // A former standby may have some, and they read the prefix.
 		g.transfer.EndWitnessBackfill()
-		g.engine.store.DropPrefix(g.id, end)
+		permit.dropPrefix(end)
 		g.closeInvalidHandles() // A former owner may have readers of its snapshots.
 	}
 }

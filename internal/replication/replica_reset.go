@@ -46,3 +46,19 @@ func (s *stream) finishReset() {
 	s.resetEnd = s.owner.appended
 	s.forgetRanges()
 }
+
+// resetDivergentCopy is the follower's part of a reset. If the discard is refused, the next
+// comparison repeats the command.
+func (g *group) resetDivergentCopy() {
+	permit := g.requestDiscard(discardDivergentCopy)
+	if permit == nil {
+		return
+	}
+	permit.discardData()
+	if g.mirror != nil {
+		g.scheduleConfirmation()
+		return
+	}
+	g.endProof.isProven = false // The next StreamStart covers the records that this replica has confirmed.
+	g.stopStream()
+}

@@ -68,9 +68,9 @@
   rule: A removed follower keeps its ranges
   test: TestSeeds
   edits:
-    - file: internal/replication/group.go
+    - file: internal/replication/discard_permit.go
       old: "entry != nil && !g.isMirrorCopyObsolete(entry)"
-      new: "membership != nil && !g.isMirrorCopyObsolete(entry)"
+      new: "entry != nil && g.membership != nil && !g.isMirrorCopyObsolete(entry)"
 - name: cut-to-last-fork-only
   rule: A write is invalid beyond the fork of any later epoch
   test: TestAbsentFirstOwnerKeepsLostWrites
