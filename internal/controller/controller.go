@@ -57,6 +57,8 @@ type controller struct {
 	adminClients map[string]epochvolv1connect.AdminServiceClient
 	// activeTerm is nil unless this controller runs the coordinator.
 	activeTerm atomic.Pointer[term]
+	// progressCount is the result of watchdog.getProgressCount.
+	progressCount atomic.Uint64
 }
 
 // RunController serves until ctx is done, then transfers leadership and returns nil.
@@ -145,6 +147,7 @@ func RunController(ctx context.Context, options Options) error {
 		watchdog{
 			isLeader:         func() bool { return c.member.GetLeaderName() == c.Name },
 			probeCoordinator: c.probeCoordinator, resignLeadership: c.member.ResignLeadership, logger: c.Logger,
+			getProgressCount: c.progressCount.Load, readCPUUsage: readCPUUsage,
 		}.runProbes(ctx)
 		return nil
 	})

@@ -43,6 +43,7 @@ func (c *controller) runTerm(leadership *quorum.Leadership) {
 				}
 				t.coordinator.ApplyUpdate(update)
 			})
+			c.progressCount.Add(1)
 			if isApplied && update.IsSnapshot {
 				c.activeTerm.Store(t)
 				c.Logger.Info("controller is active", "revision", update.Revision, "key_count", len(update.Events))

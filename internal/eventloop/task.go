@@ -143,6 +143,11 @@ func (s *Signal) NotifyWaiters() {
 	}
 }
 
+// AwaitSignal waits for the next notification of signal.
+func (t *Task) AwaitSignal(signal *Signal) {
+	t.AwaitCallback(func(wake func()) { signal.waiters = append(signal.waiters, wake) })
+}
+
 // WaitUntil evaluates condition now and after each notification of signal. It returns
 // true once condition holds, and false if timeout passes first.
 func (t *Task) WaitUntil(signal *Signal, timeout time.Duration, condition func() bool) bool {
@@ -155,7 +160,7 @@ func (t *Task) WaitUntil(signal *Signal, timeout time.Duration, condition func()
 		signal.NotifyWaiters()
 	})
 	for !hasTimedOut {
-		t.AwaitCallback(func(wake func()) { signal.waiters = append(signal.waiters, wake) })
+		t.AwaitSignal(signal)
 		if condition() {
 			return true
 		}
