@@ -35,6 +35,7 @@ linters:
             - pkg: github.com/epochvol/epochvol/internal/coordinator/recovery
             - pkg: github.com/epochvol/epochvol/internal/coordinator/planner
             - pkg: github.com/epochvol/epochvol/internal/coordinator/commands
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/polling
         clusterstate:
           files: ["**/coordinator/clusterstate/*.go", "!$test"]
           deny:
@@ -45,6 +46,7 @@ linters:
             - pkg: github.com/epochvol/epochvol/internal/coordinator/recovery
             - pkg: github.com/epochvol/epochvol/internal/coordinator/planner
             - pkg: github.com/epochvol/epochvol/internal/coordinator/commands
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/polling
         allocation:
           files: ["**/coordinator/allocation/*.go", "!$test"]
           deny:
@@ -54,6 +56,7 @@ linters:
             - pkg: github.com/epochvol/epochvol/internal/coordinator/recovery
             - pkg: github.com/epochvol/epochvol/internal/coordinator/planner
             - pkg: github.com/epochvol/epochvol/internal/coordinator/commands
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/polling
         deletion:
           files: ["**/coordinator/deletion/*.go", "!$test"]
           deny:
@@ -62,6 +65,7 @@ linters:
             - pkg: github.com/epochvol/epochvol/internal/coordinator/recovery
             - pkg: github.com/epochvol/epochvol/internal/coordinator/planner
             - pkg: github.com/epochvol/epochvol/internal/coordinator/commands
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/polling
         lossreport:
           files: ["**/coordinator/lossreport/*.go", "!$test"]
           deny:
@@ -69,19 +73,27 @@ linters:
             - pkg: github.com/epochvol/epochvol/internal/coordinator/recovery
             - pkg: github.com/epochvol/epochvol/internal/coordinator/planner
             - pkg: github.com/epochvol/epochvol/internal/coordinator/commands
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/polling
         recovery:
           files: ["**/coordinator/recovery/*.go", "!$test"]
           deny:
             - pkg: github.com/epochvol/epochvol/internal/coordinator$
             - pkg: github.com/epochvol/epochvol/internal/coordinator/planner
             - pkg: github.com/epochvol/epochvol/internal/coordinator/commands
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/polling
         planner:
           files: ["**/coordinator/planner/*.go", "!$test"]
           deny:
             - pkg: github.com/epochvol/epochvol/internal/coordinator$
             - pkg: github.com/epochvol/epochvol/internal/coordinator/commands
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/polling
         commands:
           files: ["**/coordinator/commands/*.go", "!$test"]
+          deny:
+            - pkg: github.com/epochvol/epochvol/internal/coordinator$
+            - pkg: github.com/epochvol/epochvol/internal/coordinator/polling
+        polling:
+          files: ["**/coordinator/polling/*.go", "!$test"]
           deny:
             - pkg: github.com/epochvol/epochvol/internal/coordinator$
     nolintlint:

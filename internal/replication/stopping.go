@@ -14,7 +14,7 @@ const (
 	pollSilenceTimeout = 2 * time.Second
 )
 
-// stopState is the node's part of the exchange in coordinator/stopping.go.
+// stopState is the node's part of the exchange in coordinator/polling/stopping.go.
 type stopState struct {
 	isRequested, isPermitted bool
 	lastPollTime             time.Duration

@@ -40,14 +40,6 @@
     - file: internal/coordinator/clusterstate/upgrade.go
       old: "c.Options.ListOutdatedControllers != nil"
       new: "false"
-- name: late-poll-reply-replaces-newer
-  rule: A late reply does not replace a newer status
-  package: ./internal/coordinator
-  test: TestNodeStaysUpWhileItSendsLargeReport
-  edits:
-    - file: internal/coordinator/clusterstate/node.go
-      old: "return startTime >= other.ArrivalTime ||"
-      new: "return true ||"
 - name: shutdown-waits-for-failback
   rule: The handovers of a stopping node precede other moves
   package: ./internal/coordinator

@@ -1,4 +1,4 @@
-package coordinator
+package polling
 
 import (
 	"slices"
@@ -13,21 +13,21 @@ import (
 )
 
 // announceStop records that the stop of n is no failure, which also tells the owners to release their mirrors on it.
-func (c *Coordinator) announceStop(n *clusterstate.Node) {
-	if !n.IsStopping() || n.Record.IsStopping() || n.IsAnnouncingStop || c.canStop(n, c.GetTime()) {
+func (c *Poller) announceStop(n *session) {
+	if !n.IsStopping() || n.Record.IsStopping() || n.isAnnouncingStop || c.canStop(n.Node, c.GetTime()) {
 		return
 	}
 	next := proto.CloneOf(n.Record)
 	next.StoppingIncarnation = next.Incarnation
-	n.IsAnnouncingStop = true
+	n.isAnnouncingStop = true
 	c.SpawnTask(func(task *eventloop.Task) {
 		c.CommitTransactions(task, clusterstate.CreatePut(quorum.TableNodes.GetKey(next.Name), n.Revision, next))
-		n.IsAnnouncingStop = false
+		n.isAnnouncingStop = false
 	})
 }
 
 // canStop reports whether n is stopping, and no client would gain from a further wait.
-func (c *Coordinator) canStop(n *clusterstate.Node, now time.Duration) bool {
+func (c *Poller) canStop(n *clusterstate.Node, now time.Duration) bool {
 	if !n.IsStopping() {
 		return false
 	}
@@ -43,7 +43,7 @@ func (c *Coordinator) canStop(n *clusterstate.Node, now time.Duration) bool {
 }
 
 // isDelayingStop reports whether n has a role in g that it can give up.
-func (c *Coordinator) isDelayingStop(g *clusterstate.Group, n *clusterstate.Node, now time.Duration) bool {
+func (c *Poller) isDelayingStop(g *clusterstate.Group, n *clusterstate.Node, now time.Duration) bool {
 	owner := c.FindStore(g.Record.Owner)
 	if owner != n {
 		mirror := c.FindStore(g.Record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember())
@@ -69,7 +69,7 @@ func (c *Coordinator) isDelayingStop(g *clusterstate.Group, n *clusterstate.Node
 
 // hasStalledMirror reports whether a present or former mirror may soon recover from a stall of its disk.
 // The owner serves meanwhile, and its exit would end that.
-func (c *Coordinator) hasStalledMirror(record *wire.GroupRecord, now time.Duration) bool {
+func (c *Poller) hasStalledMirror(record *wire.GroupRecord, now time.Duration) bool {
 	return record.NeedsMirrorCopy() && slices.ContainsFunc(record.Followers, func(follower *wire.Follower) bool {
 		n := c.FindStore(follower.Member)
 		return n != nil && n.Region.Name == record.Owner.Region && !n.IsStopping() && n.DiskStall.IsAwaited(now)

@@ -1,4 +1,4 @@
-package coordinator
+package polling
 
 import (
 	"slices"
@@ -47,8 +47,8 @@ func discardStallEvidence(r *clusterstate.Region) {
 	}
 }
 
-// updateHealth evaluates the sample in the status of n if it is new, and commits a changed verdict.
-func (c *Coordinator) updateHealth(n *clusterstate.Node, now time.Duration) {
+// UpdateHealth evaluates the sample in the status of n if it is new, and commits a changed verdict.
+func (c *Poller) UpdateHealth(n *clusterstate.Node, now time.Duration) {
 	h, reported := &n.Health, n.Status.HealthSample
 	if n.Status.AreFilesMissing { // Its probes fail, which says nothing about the speed of the restored disk.
 		h.Tracker.ResetEvidence()
@@ -105,7 +105,7 @@ func (c *Coordinator) updateHealth(n *clusterstate.Node, now time.Duration) {
 
 // handleOutlier takes from n, which has long been an outlier, a part of its load or all of it.
 // canSpareNode is false if too many nodes of its region are slow or on probation.
-func (c *Coordinator) handleOutlier(
+func (c *Poller) handleOutlier(
 	n *clusterstate.Node, verdict health.Cause, peers []*health.Sample, isSevere, canSpareNode bool, now time.Duration,
 ) {
 	observer := allocation.PlacementObserver{Coordinator: c.allocator, Now: now}
@@ -146,7 +146,7 @@ func hasAlternative(n *clusterstate.Node, now time.Duration) bool {
 	})
 }
 
-func (c *Coordinator) commitVerdict(n *clusterstate.Node, verdict health.Cause) {
+func (c *Poller) commitVerdict(n *clusterstate.Node, verdict health.Cause) {
 	next, sample := proto.CloneOf(n.Record), n.Health.Sample
 	next.SlowCause = string(verdict)
 	if !n.IsSlow() {

@@ -1,4 +1,4 @@
-package coordinator
+package polling
 
 import (
 	"maps"
@@ -12,7 +12,7 @@ import (
 )
 
 // noteNewProcess runs while n.status is still that of the previous process.
-func (c *Coordinator) noteNewProcess(n *clusterstate.Node, now time.Duration) {
+func (c *Poller) noteNewProcess(n *clusterstate.Node, now time.Duration) {
 	isPrompt := now-n.ReplyTime < c.Options.Cluster.Timeouts.NodeTimeout
 	if n.Status != nil && n.IsProcessNew() && !n.IsStopping() && isPrompt {
 		n.Crashes.ProcessCount++
@@ -26,7 +26,7 @@ func (c *Coordinator) noteNewProcess(n *clusterstate.Node, now time.Duration) {
 }
 
 // discountCrashLoops removes from contacts what was heard of a node during its crash loop.
-func (c *Coordinator) discountCrashLoops(contacts []*wire.PeerContact, now time.Duration) {
+func (c *Poller) discountCrashLoops(contacts []*wire.PeerContact, now time.Duration) {
 	for _, contact := range contacts {
 		if n := c.Nodes[contact.Node]; n.IsInCrashLoop() {
 			contact.SilenceNanoseconds = max(contact.SilenceNanoseconds, int64(now-n.Crashes.StartTime))
@@ -35,9 +35,9 @@ func (c *Coordinator) discountCrashLoops(contacts []*wire.PeerContact, now time.
 }
 
 // applyGroupReport applies a status that describes all groups of n.
-func (c *Coordinator) applyGroupReport(n *clusterstate.Node, status *wire.NodeStatus, now time.Duration) {
+func (c *Poller) applyGroupReport(n *clusterstate.Node, status *wire.NodeStatus, now time.Duration) {
 	n.Report.MergeStatus(status, now)
-	c.UnlistUnrecordedGroups(n, status.GroupReport.GetCopies())
+	c.service.UnlistUnrecordedGroups(n, status.GroupReport.GetCopies())
 	if c.applyGroupStatuses(n.Report.Statuses, now) == len(n.OwnedGroups) {
 		return
 	}
@@ -49,7 +49,7 @@ func (c *Coordinator) applyGroupReport(n *clusterstate.Node, status *wire.NodeSt
 }
 
 // applyGroupStatuses ignores the statuses of other epochs than the records'.
-func (c *Coordinator) applyGroupStatuses(statuses []*wire.GroupStatus, now time.Duration) (appliedCount int) {
+func (c *Poller) applyGroupStatuses(statuses []*wire.GroupStatus, now time.Duration) (appliedCount int) {
 	for _, status := range statuses {
 		g := c.Groups[status.Id]
 		if g == nil || g.Record.Epoch != status.Epoch {
@@ -73,46 +73,43 @@ func (c *Coordinator) applyGroupStatuses(statuses []*wire.GroupStatus, now time.
 }
 
 // noteLateRegions records the regions to which a node of r has late writes.
-func noteLateRegions(r *clusterstate.Region, names []string, now time.Duration) {
-	if r.LateLogTimes == nil {
-		r.LateLogTimes = map[string]time.Duration{}
+func (c *Poller) noteLateRegions(r *clusterstate.Region, names []string, now time.Duration) {
+	if c.lateLogTimes[r] == nil {
+		c.lateLogTimes[r] = map[string]time.Duration{}
 	}
 	for _, name := range names {
-		r.LateLogTimes[name] = now
+		c.lateLogTimes[r][name] = now
 	}
 }
 
 // listLateRegions returns SynchronizeRequest.late_regions for a node of r.
-func listLateRegions(r *clusterstate.Region, now time.Duration) []string {
-	maps.DeleteFunc(r.LateLogTimes, func(_ string, reportTime time.Duration) bool { return now-reportTime > 2*clusterstate.PollInterval })
-	return slices.Sorted(maps.Keys(r.LateLogTimes))
-}
-
-func newPollState(now time.Duration) clusterstate.PollState {
-	return clusterstate.PollState{
-		Groups: map[uint64]*clusterstate.Group{}, OwnedGroups: map[uint64]*clusterstate.Group{}, ChangedGroups: map[uint64]int64{}, EagerPollEnds: map[uint64]time.Duration{}, LastUpTime: now,
-	}
+func (c *Poller) listLateRegions(r *clusterstate.Region, now time.Duration) []string {
+	maps.DeleteFunc(c.lateLogTimes[r], func(_ string, reportTime time.Duration) bool {
+		return now-reportTime > 2*clusterstate.PollInterval
+	})
+	return slices.Sorted(maps.Keys(c.lateLogTimes[r]))
 }
 
 // lacksOnlyRemoteNodes reports whether n works, and no node of another region is reachable. That time is not
 // its downtime, or the first remote node to return would take over its groups.
-func (c *Coordinator) lacksOnlyRemoteNodes(n *clusterstate.Node, now time.Duration) bool {
+func (c *Poller) lacksOnlyRemoteNodes(n *clusterstate.Node, now time.Duration) bool {
 	isReachableRemote := func(other *clusterstate.Node) bool { return other.Region != n.Region && other.IsReachable(now) }
 	return n.IsReachable(now) && !n.IsInCrashLoop() && !slices.ContainsFunc(c.NodeList, isReachableRemote)
 }
 
-func (c *Coordinator) hasChangesFor(n *clusterstate.Node) bool {
+func (c *Poller) hasChangesFor(n *clusterstate.Node) bool {
 	return n.Status != nil && n.Status.ProcessId == n.Record.ProcessId && c.ClusterRecord != nil && !c.ClusterRecord.IsRebuilding &&
 		(len(n.ChangedGroups) > 0 || n.Status.Revision < max(c.DirectoryRevision, c.SnapshotRevision, c.getRegionsRevision()) ||
 			n.Status.QuorumId != c.ClusterRecord.QuorumId || c.needsFormatRaise(n))
 }
 
 // needsFormatRaise reports whether the next assignment gives n the cluster's format version.
-func (c *Coordinator) needsFormatRaise(n *clusterstate.Node) bool {
+func (c *Poller) needsFormatRaise(n *clusterstate.Node) bool {
 	return n.Status.FormatVersion < min(c.GetFormatVersion(), n.Status.MaxFormatVersion)
 }
 
-func (c *Coordinator) createAssignment(n *clusterstate.Node) *wire.Assignment {
+// CreateAssignment returns the records that n lacks, or nil.
+func (c *Poller) CreateAssignment(n *clusterstate.Node) *wire.Assignment {
 	if !c.hasChangesFor(n) || c.CheckQuorum() != nil {
 		return nil
 	}
@@ -150,7 +147,7 @@ func (c *Coordinator) createAssignment(n *clusterstate.Node) *wire.Assignment {
 }
 
 // applyStatus applies all of status but its groups.
-func (c *Coordinator) applyStatus(n *clusterstate.Node, status *wire.NodeStatus) {
+func (c *Poller) applyStatus(n *clusterstate.Node, status *wire.NodeStatus) {
 	now := c.GetTime()
 	if status.ProcessId != n.Status.GetProcessId() {
 		c.noteNewProcess(n, now)
@@ -167,8 +164,8 @@ func (c *Coordinator) applyStatus(n *clusterstate.Node, status *wire.NodeStatus)
 	n.NoteStorePosition(n.Record.StoreId, status.StorePosition)
 	maps.DeleteFunc(n.ChangedGroups, func(_ uint64, revision int64) bool { return revision <= status.Revision })
 	c.fencer.GrantReadLease(n, status.ReadLeaseRequest)
-	c.updateHealth(n, now)
-	noteLateRegions(n.Region, status.LateRegions, now)
+	c.UpdateHealth(n, now)
+	c.noteLateRegions(n.Region, status.LateRegions, now)
 	if n.IsUp(now) || c.lacksOnlyRemoteNodes(n, now) {
 		n.LastUpTime = now
 	}
@@ -182,7 +179,7 @@ func (c *Coordinator) applyStatus(n *clusterstate.Node, status *wire.NodeStatus)
 	}
 }
 
-func (c *Coordinator) isFromRegisteredProcess(n *clusterstate.Node, status *wire.NodeStatus) bool {
+func (c *Poller) isFromRegisteredProcess(n *clusterstate.Node, status *wire.NodeStatus) bool {
 	return status.ProcessId == n.Record.ProcessId && status.QuorumId == c.ClusterRecord.GetQuorumId()
 }
 

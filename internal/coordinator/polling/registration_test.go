@@ -1,4 +1,4 @@
-package coordinator
+package polling
 
 import (
 	"testing"
@@ -21,7 +21,7 @@ func TestRestoredStoreLosesItsID(t *testing.T) {
 		n.NoteStorePosition(storeID, 100)
 		found := &wire.FoundStore{StoreId: storeID, Incarnation: test.incarnation, Position: test.position}
 		n.Status = &wire.NodeStatus{ProcessId: 2, Found: found}
-		if keepsID := canKeepStoreID(n); keepsID != test.keepsID {
+		if keepsID := CanKeepStoreID(n); keepsID != test.keepsID {
 			t.Errorf("keepsID=%t, expected %+v", keepsID, test)
 		}
 	}

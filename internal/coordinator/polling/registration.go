@@ -1,4 +1,4 @@
-package coordinator
+package polling
 
 import (
 	"google.golang.org/protobuf/proto"
@@ -9,9 +9,9 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// canKeepStoreID reports whether the store that a starting process found is the one that the quorum knows, or a
+// CanKeepStoreID reports whether the store that a starting process found is the one that the quorum knows, or a
 // later one. The ID of a later one is either in no record yet, or in a record that this cache lacks.
-func canKeepStoreID(n *clusterstate.Node) bool {
+func CanKeepStoreID(n *clusterstate.Node) bool {
 	storeID := n.Status.Found.GetStoreId()
 	isLater := storeID != n.Record.StoreId && n.Status.Found.GetIncarnation() > n.Record.Incarnation
 	return storeID != 0 && (n.Record.StoreId == 0 || isLater || storeID == n.Record.StoreId && !isRestored(n))
@@ -21,7 +21,7 @@ func canKeepStoreID(n *clusterstate.Node) bool {
 // It may come from a coordinator whose cache was too old to show that the store ID must change.
 func isIdentityValid(n *clusterstate.Node) bool {
 	isNew := n.Status.Incarnation > n.Record.Incarnation && n.Status.Incarnation >= n.Record.MinIncarnation
-	return n.Status.HasIdentity && isNew && (n.Status.StoreId != n.Status.Found.GetStoreId() || canKeepStoreID(n))
+	return n.Status.HasIdentity && isNew && (n.Status.StoreId != n.Status.Found.GetStoreId() || CanKeepStoreID(n))
 }
 
 // isStarting is also true for a registered process that a late or second registration has given a higher incarnation.
@@ -31,12 +31,12 @@ func isStarting(n *clusterstate.Node) bool {
 
 // createRegistration returns the identity for a process that has just started. An empty or old disk
 // gets a new store ID, so that no record counts it until it has caught up as a new follower.
-func (c *Coordinator) createRegistration(n *clusterstate.Node) *wire.Registration {
+func (c *Poller) createRegistration(n *clusterstate.Node) *wire.Registration {
 	if !isStarting(n) || isIdentityValid(n) || c.CheckQuorum() != nil || c.IsProbingNodes() || c.NeedsConversion() {
 		return nil
 	}
 	storeID := n.Status.Found.GetStoreId()
-	if !canKeepStoreID(n) {
+	if !CanKeepStoreID(n) {
 		storeID = c.GenerateID()
 	}
 	incarnation := max(n.Status.Incarnation+1, n.Record.Incarnation+1, n.Record.MinIncarnation)
@@ -46,8 +46,8 @@ func (c *Coordinator) createRegistration(n *clusterstate.Node) *wire.Registratio
 	return &wire.Registration{ProcessId: n.Status.ProcessId, StoreId: storeID, Incarnation: incarnation}
 }
 
-func (c *Coordinator) registerNode(task *eventloop.Task, n *clusterstate.Node) {
-	if (!isStarting(n) || !isIdentityValid(n)) && !c.IsUnlistedSurvivor(n) {
+func (c *Poller) registerNode(task *eventloop.Task, n *clusterstate.Node) {
+	if (!isStarting(n) || !isIdentityValid(n)) && !c.service.IsUnlistedSurvivor(n) {
 		return
 	}
 	// The wait precedes the commit and not the registration, which may have come from another coordinator.

@@ -1,4 +1,4 @@
-package coordinator
+package polling
 
 import (
 	"maps"
@@ -9,6 +9,33 @@ import (
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/wire"
 )
+
+// A poll normally delivers the changed records and returns the statuses of the node and its groups. The records
+// and the groups' statuses can each take seconds on a saturated link. So once a call with either has lasted
+// PollInterval, the polls continue without that part. A node has at most three calls in flight.
+
+// pollCalls describes the polls of one node.
+type pollCalls struct {
+	// isSendingAssignment means that a call with an assignment is in flight, and isAwaitingGroups
+	// that one without an assignment requests the statuses of groups.
+	isSendingAssignment, isAwaitingGroups bool
+	// wasAnswered is the outcome of the call that ended last.
+	wasAnswered bool
+	// statusStamp and groupStamp identify the replies whose node status and group statuses were applied last.
+	statusStamp, groupStamp replyStamp
+}
+
+// replyStamp orders the replies of one node.
+type replyStamp struct {
+	arrivalTime     time.Duration
+	processID       uint64
+	nodeNanoseconds int64
+}
+
+// isNewerThan reports whether the node is known to have sent s, which answers a call from startTime, after other.
+func (s replyStamp) isNewerThan(other replyStamp, startTime time.Duration) bool {
+	return startTime >= other.arrivalTime || s.processID == other.processID && s.nodeNanoseconds > other.nodeNanoseconds
+}
 
 // pollCall is one call of a node's polls.
 type pollCall struct {
@@ -24,9 +51,9 @@ func (call *pollCall) requestsGroups() bool {
 	return call.request.IncludeGroups || len(call.request.GroupIds) > 0
 }
 
-func (c *Coordinator) pollNode(task *eventloop.Task, n *clusterstate.Node) {
+func (c *Poller) pollNode(task *eventloop.Task, n *session) {
 	for !n.IsRemoved {
-		call := &pollCall{startTime: c.GetTime(), startUnixNanoseconds: c.GetUnixNanoseconds(), omitsAssignment: n.Calls.IsSendingAssignment}
+		call := &pollCall{startTime: c.GetTime(), startUnixNanoseconds: c.GetUnixNanoseconds(), omitsAssignment: n.calls.isSendingAssignment}
 		call.request = c.createPollRequest(n, call.startTime)
 		if mayOverlap := call.request.Assignment != nil || call.requestsGroups(); mayOverlap && n.IsReachable(call.startTime) {
 			c.SpawnTask(func(task *eventloop.Task) { c.runPollCall(task, n, call) })
@@ -42,50 +69,50 @@ func (c *Coordinator) pollNode(task *eventloop.Task, n *clusterstate.Node) {
 	}
 }
 
-func (c *Coordinator) createPollRequest(n *clusterstate.Node, now time.Duration) *wire.SynchronizeRequest {
-	request := &wire.SynchronizeRequest{Registration: c.createRegistration(n), UnansweringOwners: c.planner.UnansweringOwners}
+func (c *Poller) createPollRequest(n *session, now time.Duration) *wire.SynchronizeRequest {
+	request := &wire.SynchronizeRequest{Registration: c.createRegistration(n.Node), UnansweringOwners: c.planner.UnansweringOwners}
 	// A first assignment counts as contact, so a short call must have shown that the node runs.
-	if !n.Calls.IsSendingAssignment && (n.Calls.WasAnswered || n.Status.GetRevision() != 0) {
-		request.Assignment = c.createAssignment(n)
+	if !n.calls.isSendingAssignment && (n.calls.wasAnswered || n.Status.GetRevision() != 0) {
+		request.Assignment = c.CreateAssignment(n.Node)
 	}
-	request.LateRegions = listLateRegions(n.Region, now)
-	request.MayStop = c.canStop(n, now)
-	request.MinIncarnation, request.ObsoleteGroups = n.GetMinIncarnation(), c.fencer.ListObsoleteGroups(n)
+	request.LateRegions = c.listLateRegions(n.Region, now)
+	request.MayStop = c.canStop(n.Node, now)
+	request.MinIncarnation, request.ObsoleteGroups = n.GetMinIncarnation(), c.fencer.ListObsoleteGroups(n.Node)
 	request.ReadLease, n.ReadLease = n.ReadLease, nil
 	request.MeasuresReadLimit, n.Health.ReadLimit.IsRequested = n.Health.ReadLimit.IsRequested, false
-	maps.DeleteFunc(n.EagerPollEnds, func(_ uint64, end time.Duration) bool { return now >= end })
+	maps.DeleteFunc(n.eagerPollEnds, func(_ uint64, end time.Duration) bool { return now >= end })
 	for _, record := range request.Assignment.GetGroups() {
 		if record.Owner.Node == n.Record.Name {
-			n.EagerPollEnds[record.Id] = now + clusterstate.EagerPollTime
+			n.eagerPollEnds[record.Id] = now + clusterstate.EagerPollTime
 		}
 	}
-	if n.Calls.IsAwaitingGroups {
+	if n.calls.isAwaitingGroups {
 		return request
 	}
 	request.IncludeGroups, n.IsRefreshRequested = n.IsRefreshRequested || now-n.GroupRequestTime >= clusterstate.GroupPollInterval, false
 	request.BaseReportId = n.Report.ID
 	if !request.IncludeGroups {
-		request.GroupIds = slices.Sorted(maps.Keys(n.EagerPollEnds))
+		request.GroupIds = slices.Sorted(maps.Keys(n.eagerPollEnds))
 	}
 	return request
 }
 
-func (c *Coordinator) runPollCall(task *eventloop.Task, n *clusterstate.Node, call *pollCall) {
+func (c *Poller) runPollCall(task *eventloop.Task, n *session, call *pollCall) {
 	request := call.request
 	switch {
 	case request.Assignment != nil:
-		n.Calls.IsSendingAssignment = true
-		defer func() { n.Calls.IsSendingAssignment = false }()
+		n.calls.isSendingAssignment = true
+		defer func() { n.calls.isSendingAssignment = false }()
 		if n.Status.Revision == 0 {
 			n.FirstAssignment.BeginCall(c.Options.Cluster.Timeouts.RegionTimeout, call.startTime)
 		}
 	case call.requestsGroups():
-		n.Calls.IsAwaitingGroups = true
-		defer func() { n.Calls.IsAwaitingGroups = false }()
+		n.calls.isAwaitingGroups = true
+		defer func() { n.calls.isAwaitingGroups = false }()
 	}
 	timeout := clusterstate.PollTimeout + clusterstate.RecordTimeout*time.Duration(len(request.Assignment.GetGroups()))
-	response, err := c.CallNode(task, n, &wire.NodeRequest{Kind: &wire.NodeRequest_Synchronize{Synchronize: request}}, timeout)
-	call.isDone, call.hasFailed, n.Calls.WasAnswered = true, err != nil, response != nil
+	response, err := c.CallNode(task, n.Node, &wire.NodeRequest{Kind: &wire.NodeRequest_Synchronize{Synchronize: request}}, timeout)
+	call.isDone, call.hasFailed, n.calls.wasAnswered = true, err != nil, response != nil
 	n.Wakeup.NotifyWaiters()
 	if request.Assignment != nil {
 		n.FirstAssignment.EndCall(response != nil, c.GetTime())
@@ -104,28 +131,28 @@ func (c *Coordinator) runPollCall(task *eventloop.Task, n *clusterstate.Node, ca
 		c.StateChanged.NotifyWaiters()
 	}
 	if response.GetStatus() != nil && c.applyPollReply(n, call, response.Status) {
-		c.registerNode(task, n)
+		c.registerNode(task, n.Node)
 		c.announceStop(n)
 	}
 }
 
 // applyPollReply applies each part of status that is newer than the part that it replaces, since
 // a node can serve overlapping calls in any order. It reports whether status has become n.status.
-func (c *Coordinator) applyPollReply(n *clusterstate.Node, call *pollCall, status *wire.NodeStatus) (isNewest bool) {
+func (c *Poller) applyPollReply(n *session, call *pollCall, status *wire.NodeStatus) (isNewest bool) {
 	defer c.StateChanged.NotifyWaiters()
 	now := c.GetTime()
-	stamp := clusterstate.ReplyStamp{ArrivalTime: now, ProcessID: status.ProcessId, NodeNanoseconds: status.MonotonicNanoseconds}
-	if isNewest = stamp.IsNewerThan(n.Calls.StatusStamp, call.startTime); isNewest {
-		n.Calls.StatusStamp = stamp
+	stamp := replyStamp{arrivalTime: now, processID: status.ProcessId, nodeNanoseconds: status.MonotonicNanoseconds}
+	if isNewest = stamp.isNewerThan(n.calls.statusStamp, call.startTime); isNewest {
+		n.calls.statusStamp = stamp
 		n.Clock.AddSample(status.ProcessId, clusterstate.ClockSample{NodeNanoseconds: status.MonotonicNanoseconds, RequestUnixNanoseconds: call.startUnixNanoseconds, ReplyUnixNanoseconds: c.GetUnixNanoseconds()})
-		c.applyStatus(n, status)
+		c.applyStatus(n.Node, status)
 	}
-	isCurrentProcess := status.ProcessId == n.Status.ProcessId && c.isFromRegisteredProcess(n, status)
-	if call.requestsGroups() && isCurrentProcess && stamp.IsNewerThan(n.Calls.GroupStamp, call.startTime) {
-		n.Calls.GroupStamp = stamp
+	isCurrentProcess := status.ProcessId == n.Status.ProcessId && c.isFromRegisteredProcess(n.Node, status)
+	if call.requestsGroups() && isCurrentProcess && stamp.isNewerThan(n.calls.groupStamp, call.startTime) {
+		n.calls.groupStamp = stamp
 		if call.request.IncludeGroups {
 			n.GroupRequestTime = max(n.GroupRequestTime, call.startTime)
-			c.applyGroupReport(n, status, now)
+			c.applyGroupReport(n.Node, status, now)
 		} else {
 			c.applyGroupStatuses(status.Groups, now)
 		}
@@ -136,17 +163,17 @@ func (c *Coordinator) applyPollReply(n *clusterstate.Node, call *pollCall, statu
 
 // waitForNextPoll omits PollIntervalPerNode for both owners of a planned move, whose clients
 // wait until the record arrives. The pace of the moves bounds the number of those calls.
-func (c *Coordinator) waitForNextPoll(task *eventloop.Task, n *clusterstate.Node, lastTime time.Duration) {
+func (c *Poller) waitForNextPoll(task *eventloop.Task, n *session, lastTime time.Duration) {
 	getDelay := func(interval time.Duration) time.Duration { return max(0, lastTime+interval-c.GetTime()) }
 	task.SleepFor(getDelay(clusterstate.MinPollInterval))
-	if task.WaitUntil(&n.Wakeup, getDelay(clusterstate.PollIntervalPerNode*time.Duration(len(c.NodeList))), func() bool { return c.planner.Moves.IsAwaitingOwner(n, c.GetTime()) }) {
+	if task.WaitUntil(&n.Wakeup, getDelay(clusterstate.PollIntervalPerNode*time.Duration(len(c.NodeList))), func() bool { return c.planner.Moves.IsAwaitingOwner(n.Node, c.GetTime()) }) {
 		return
 	}
 	interval := clusterstate.PollInterval
-	if len(n.EagerPollEnds) > 0 || n.Status.GetRevision() == 0 {
+	if len(n.eagerPollEnds) > 0 || n.Status.GetRevision() == 0 {
 		interval = min(max(clusterstate.EagerPollInterval, c.GetMaxStatusAge()/2), clusterstate.PollInterval)
 	}
 	task.WaitUntil(&n.Wakeup, getDelay(interval), func() bool {
-		return n.IsRefreshRequested && !n.Calls.IsAwaitingGroups || !n.Calls.IsSendingAssignment && c.hasChangesFor(n)
+		return n.IsRefreshRequested && !n.calls.isAwaitingGroups || !n.calls.isSendingAssignment && c.hasChangesFor(n.Node)
 	})
 }

@@ -1,4 +1,4 @@
-package coordinator
+package polling
 
 import (
 	"maps"
@@ -15,14 +15,14 @@ import (
 
 const floorInterval = time.Second
 
-// publishFloors stores the progress of all nodes in the quorum, in one batch each floorInterval.
+// PublishFloors stores the progress of all nodes in the quorum, in one batch each floorInterval.
 // One batch is in flight, since a slow quorum would otherwise get them faster than it commits them.
-func (c *Coordinator) publishFloors(task *eventloop.Task) {
+func (c *Poller) PublishFloors(task *eventloop.Task) {
 	for {
 		startTime := c.GetTime()
 		var transactions []quorum.Transaction
 		for _, n := range c.NodeList {
-			if floors := createFloorRecord(n); floors != nil {
+			if floors := createFloorRecord(c.sessions[n]); floors != nil {
 				key := quorum.TableFloors.GetKey(n.Record.Name)
 				transactions = append(transactions, clusterstate.CreatePut(key, c.KeyRevisions[key], floors))
 			}
@@ -36,8 +36,8 @@ func (c *Coordinator) publishFloors(task *eventloop.Task) {
 
 // createFloorRecord returns nil if the quorum has all of the node's progress. That includes what
 // its peers have heard of a node that does not answer.
-func createFloorRecord(n *clusterstate.Node) *wire.FloorRecord {
-	if !n.HasNewFloors && n.StorePosition <= n.GetPublishedPosition() {
+func createFloorRecord(n *session) *wire.FloorRecord {
+	if !n.hasNewFloors && n.StorePosition <= n.GetPublishedPosition() {
 		return nil
 	}
 	floors := &wire.FloorRecord{StoreId: n.Record.StoreId, StorePosition: n.GetStorePosition()}
@@ -49,19 +49,19 @@ func createFloorRecord(n *clusterstate.Node) *wire.FloorRecord {
 		}
 	}
 	if proto.Equal(floors, n.Floors) {
-		n.HasNewFloors = false
+		n.hasNewFloors = false
 		return nil
 	}
 	return floors
 }
 
 // raiseFloor notes that the group's owner has reported confirmed.
-func (c *Coordinator) raiseFloor(g *clusterstate.Group, confirmed uint64) {
+func (c *Poller) raiseFloor(g *clusterstate.Group, confirmed uint64) {
 	if confirmed <= g.Floor {
 		return
 	}
 	g.Floor, g.FloorRaiseTime = confirmed, c.GetTime()
-	if owner := c.Nodes[g.Record.Owner.Node]; owner != nil {
-		owner.HasNewFloors = true
+	if owner := c.sessions[c.Nodes[g.Record.Owner.Node]]; owner != nil {
+		owner.hasNewFloors = true
 	}
 }

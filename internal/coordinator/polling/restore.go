@@ -1,4 +1,4 @@
-package coordinator
+package polling
 
 import (
 	"cmp"
@@ -18,7 +18,7 @@ func isRestored(n *clusterstate.Node) bool {
 
 // isAwaitingPeers reports whether a node that shares a group with the starting node n has yet to report the last
 // position that it heard of n. It requests those reports. A node that does not answer is not awaited beyond ReplyTimeout.
-func (c *Coordinator) isAwaitingPeers(n *clusterstate.Node) (isAwaiting bool) {
+func (c *Poller) isAwaitingPeers(n *clusterstate.Node) (isAwaiting bool) {
 	now := c.GetTime()
 	// A former follower may have the only evidence, and a new controller has yet to ask it.
 	isAwaiting = now-c.ObservationStart < clusterstate.ReplyTimeout &&
