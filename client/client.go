@@ -16,7 +16,9 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/api/epochvol/v1/epochvolv1connect"
 	"github.com/epochvol/epochvol/internal/config"
 	"github.com/epochvol/epochvol/internal/network"
@@ -52,6 +54,25 @@ type controllerEndpoint struct {
 	address    string
 	httpClient *http.Client
 	service    epochvolv1connect.AdminServiceClient
+	// strictService uses the paths with epochvolv1.StrictPathPrefix.
+	strictService epochvolv1connect.AdminServiceClient
+}
+
+// selectService keeps request from a controller that would ignore one of its fields.
+func (e controllerEndpoint) selectService(request any) adminService {
+	if version, _ := epochvolv1.FindMinFormatVersion(request.(proto.Message)); version != 0 {
+		return e.strictService
+	}
+	return e.service
+}
+
+func newControllerEndpoint(name, address, url string, httpClient *http.Client) controllerEndpoint {
+	limit := connect.WithReadMaxBytes(maxResponseBytes)
+	return controllerEndpoint{
+		name: name, address: address, httpClient: httpClient,
+		service:       epochvolv1connect.NewAdminServiceClient(httpClient, url, limit),
+		strictService: epochvolv1connect.NewAdminServiceClient(httpClient, url+epochvolv1.StrictPathPrefix, limit),
+	}
 }
 
 // Option changes a default of OpenClient and NewClient.
@@ -103,13 +124,8 @@ func NewClient(cluster *config.Cluster, options ...Option) (*Client, error) {
 	c.closed = make(chan struct{})
 	for _, controller := range cluster.Controllers {
 		httpClient := clusterNetwork.NewHTTPClient(security.GetControllerIdentity(controller.Name), "")
-		c.controllers = append(c.controllers, controllerEndpoint{
-			name:       controller.Name,
-			address:    controller.APIAddress,
-			httpClient: httpClient,
-			service: epochvolv1connect.NewAdminServiceClient(httpClient, clusterNetwork.GetURL(controller.APIAddress),
-				connect.WithReadMaxBytes(maxResponseBytes)),
-		})
+		url := clusterNetwork.GetURL(controller.APIAddress)
+		c.controllers = append(c.controllers, newControllerEndpoint(controller.Name, controller.APIAddress, url, httpClient))
 	}
 	return c, nil
 }

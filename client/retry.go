@@ -35,6 +35,8 @@ const (
 	maxLongRetryDelay = 2 * time.Second
 )
 
+const upgradeAdvice = "it does not know this call or one of its fields, so upgrade it if it runs an earlier release"
+
 type adminMethod[Request, Response any] func(adminService, context.Context, *Request) (*Response, error)
 
 // attemptOutcome is what the result of one attempt implies for the call.
@@ -122,7 +124,7 @@ func callHedgedWithDelays[Request, Response any](
 			}
 			for attemptTimeout := initialAttemptTimeout; canStartAttempt(); {
 				attemptContext, cancelAttempt := network.WithProgressTimeout(observedContext, attemptTimeout)
-				attemptResponse, err := method(controller.service, attemptContext, request)
+				attemptResponse, err := method(controller.selectService(request), attemptContext, request)
 				cancelAttempt()
 				outcome := classifyAttempt(err)
 				if outcome == outcomeAnswered {
@@ -163,7 +165,7 @@ func (c *Client) newUnansweredError(ctx context.Context, elapsed time.Duration, 
 			reason = connectError.Message()
 		}
 		if connect.CodeOf(lastErrors[index]) == connect.CodeUnimplemented {
-			reason += "; it does not know this call, so upgrade it if it runs an earlier release"
+			reason += "; " + upgradeAdvice
 		}
 		fmt.Fprintf(&details, "\n  %s at %s: %s", controller.name, controller.address, reason)
 	}
@@ -196,9 +198,12 @@ func callMonitored[Request, Response any](ctx context.Context, c *Client, method
 			probeUntilFailure(attemptContext, controller.service)
 			cancelAttempt()
 		})
-		response, err := method(controller.service, attemptContext, request)
+		response, err := method(controller.selectService(request), attemptContext, request)
 		cancelAttempt()
 		monitor.Wait()
+		if connect.CodeOf(err) == connect.CodeUnimplemented {
+			return nil, fmt.Errorf("controller %s: %w; %s", controller.name, err, upgradeAdvice)
+		}
 		if classifyAttempt(err) != outcomeTransient || ctx.Err() != nil {
 			return response, err
 		}

@@ -23,6 +23,10 @@ func (b adminBackend) FindActiveTerm() admin.Term {
 
 func (b adminBackend) GetLeaderName() string { return b.controller.member.GetLeaderName() }
 
+func (b adminBackend) ReadFormatVersion(ctx context.Context) uint32 {
+	return b.controller.member.ReadFormatVersion(ctx)
+}
+
 func (b adminBackend) CheckReady() error { return b.controller.member.CheckReady() }
 
 func (b adminBackend) ListQuorumWarnings() []string {

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/api/epochvol/v1/epochvolv1connect"
 	"github.com/epochvol/epochvol/internal/clock"
 	"github.com/epochvol/epochvol/internal/config"
@@ -162,7 +163,8 @@ func (c *controller) newPeerClient(peer *wire.ControllerAddress) wireconnect.Quo
 }
 
 func (c *controller) newHandler(registry *prometheus.Registry) http.Handler {
-	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxMessageBytes), connect.WithCompressMinBytes(minCompressedBytes))
+	options := connect.WithHandlerOptions(
+		connect.WithReadMaxBytes(maxMessageBytes), connect.WithCompressMinBytes(minCompressedBytes), admin.WithStrictJSON())
 	operatorMux := http.NewServeMux()
 	audit := connect.WithInterceptors(admin.NewAuditInterceptor(c.Logger))
 	quorumPath, quorumHandler := wireconnect.NewQuorumServiceHandler(c.member, options, audit)
@@ -188,7 +190,9 @@ func (c *controller) newHandler(registry *prometheus.Registry) http.Handler {
 			security.RoleAdministrator, security.RoleController, security.RoleMonitor))
 	}
 	adminOptions := admin.Options{Controller: adminBackend{c}, ControllerName: c.Name, Logger: c.Logger, Peers: c.adminClients}
-	mux.Handle(admin.NewHandler(adminOptions, options))
+	adminPath, adminHandler := admin.NewHandler(adminOptions, options)
+	mux.Handle(adminPath, adminHandler)
+	mux.Handle(epochvolv1.StrictPathPrefix+adminPath, http.StripPrefix(epochvolv1.StrictPathPrefix, adminHandler))
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(writer, "ok") })
 	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
 		if err := c.checkReady(); err != nil {

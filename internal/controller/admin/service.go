@@ -30,6 +30,8 @@ type Controller interface {
 	// FindActiveTerm returns nil unless the controller is active and a majority confirms that.
 	FindActiveTerm() Term
 	GetLeaderName() string
+	// ReadFormatVersion returns the cluster's version in the records that the controller has applied, or 0.
+	ReadFormatVersion(ctx context.Context) uint32
 	// CheckReady returns why the controller can neither answer nor forward a call, or nil.
 	CheckReady() error
 	// ListControllers describes every controller. Only the active controller calls it.
@@ -68,8 +70,8 @@ func NewHandler(options Options, handlerOptions ...connect.HandlerOption) (strin
 		forwardedTenantCalls: callerSlots{slotCount: maxForwardedTenantCallCount},
 		counterCalls:         callerSlots{slotCount: maxCounterCallCount},
 	}
-	audit := connect.WithInterceptors(NewAuditInterceptor(options.Logger))
-	path, handler := newAdminHandler(full, audit, connect.WithHandlerOptions(handlerOptions...))
+	interceptors := connect.WithInterceptors(NewAuditInterceptor(options.Logger), newFieldInterceptor(options.Controller))
+	path, handler := newAdminHandler(full, interceptors, connect.WithHandlerOptions(handlerOptions...))
 	return path, IdentifyCaller(handler)
 }
 
