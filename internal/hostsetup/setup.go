@@ -44,7 +44,8 @@ func SetUpHost(ctx context.Context, cluster *config.Cluster, host string, isBoot
 		return nil, err
 	}
 	err = errors.Join(checkConfigReadable(ctx, owner), checkCertificates(cluster, units),
-		checkDisks(units, inspectFilesystem), checkMountPoints(units), checkParentsSearchable(ctx, owner, units))
+		checkDisks(units, inspectFilesystem), checkMountPoints(units), checkDirectoryContents(units),
+		checkParentsSearchable(ctx, owner, units))
 	if err != nil {
 		return nil, err
 	}

@@ -44,7 +44,10 @@ func TestSetupStartsNodeOnEachOfEightDisks(t *testing.T) {
 	h.expectError(setupCommand, "the user epochvol cannot read /etc/epochvol/cluster.yaml")
 	h.RunScript("chmod a+rX /etc/epochvol /etc/epochvol/cluster.yaml; mkdir /mnt/disk2/east-1")
 	h.expectError(setupCommand, "/mnt/disk2/east-1 exists: mount that disk at /mnt/disk1")
-	h.RunScript("rmdir /mnt/disk2/east-1")
+	h.RunScript("rmdir /mnt/disk2/east-1; mkdir -p /mnt/disk3/east-3/postgresql")
+	h.expectError(setupCommand, `has foreign content, such as "postgresql"`)
+	h.expectOutput("stat -c %U /mnt/disk3/east-3/postgresql", "root")
+	h.RunScript("rm -r /mnt/disk3/east-3")
 	h.expectOutput("find /mnt /etc/systemd/system -name '*east-*'", "")
 
 	h.RunScript(setupCommand)
