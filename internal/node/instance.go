@@ -103,7 +103,7 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 	storeFailures := make(chan error, 1)
 	if i.engine, err = replication.NewEngine(replication.Options{
 		Loop: i.loop, Network: i, Machine: i.machine, Store: i.store, IsStoreCopied: isStoreCopied, Logger: p.Logger,
-		ClusterID: p.Cluster.ClusterID, NodeName: p.Name, ProcessID: max(rand.Uint64(), 1),
+		ClusterID: p.Cluster.ClusterID, NodeName: p.Name, Region: settings.Region, ProcessID: max(rand.Uint64(), 1),
 		BackfillBytesPerSecond: uint64(p.Cluster.Replication.BackfillRate), ScrubBytesPerSecond: uint64(p.Cluster.Replication.ScrubRate),
 		GuaranteedBytesPerSecond: uint64(p.Cluster.Replication.GuaranteedBandwidth),
 		MaxRetainedBytes:         i.scaleToMemoryLimit(replication.DefaultMaxRetainedBytes),

@@ -143,6 +143,9 @@ func (e *Engine) applyAssignment(assignment *wire.Assignment, formatVersion uint
 	}
 	wasReady := e.IsReady()
 	if !wasReady {
+		if err := e.checkRecordedRegion(assignment); err != nil {
+			return err
+		}
 		e.verifyUnregisteredSessions(assignment.Nodes)
 	}
 	if isNewQuorum {

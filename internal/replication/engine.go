@@ -38,6 +38,8 @@ type Options struct {
 	Logger  *slog.Logger
 
 	ClusterID, NodeName string
+	// Region is the node's region in its own configuration.
+	Region string
 	// ProcessID is random at each start.
 	ProcessID uint64
 	// IsStoreCopied means that Store is a copy of one that was not closed, and so may lack its last writes.
@@ -70,6 +72,8 @@ type Engine struct {
 	identity    *wire.NodeMetadata
 	found       *wire.FoundStore
 	hasIdentity bool
+	// hasRefusedRegion means that checkRecordedRegion has failed.
+	hasRefusedRegion bool
 	// rebuildFence is nil except between a rebuild's read of the records and the rebuilt quorum's first assignment.
 	rebuildFence *wire.RebuildFence
 	// durableRevision is that of the last assignment that is durable.

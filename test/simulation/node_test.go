@@ -137,7 +137,7 @@ func (n *node) startProcess() {
 		i.engine, err = replication.NewEngine(replication.Options{
 			Loop: i, Network: i, Machine: i, Store: i.store, Logger: slog.New(logHandler{i.process}), ClusterID: s.cluster.ClusterID, NodeName: n.name,
 			ProcessID: s.random.Uint64() | 1, BackfillBytesPerSecond: s.backfillRate, ScrubBytesPerSecond: s.scrubRate, OnFailure: i.handleStoreFailure,
-			ScrubPeriod: time.Minute, ChecksIdleGroups: true, MaxRetainedBytes: s.maxRetainedBytes,
+			Region: regionNames[n.region], ScrubPeriod: time.Minute, ChecksIdleGroups: true, MaxRetainedBytes: s.maxRetainedBytes,
 			GuaranteedBytesPerSecond: uint64(s.cluster.Replication.GuaranteedBandwidth),
 		})
 	}
