@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -238,14 +239,14 @@ func TestRemoteClientSurvivesEightChangesOfOwner(t *testing.T) {
 		writeDuringFaults(t, (*gatedOwner).moveVolume), "connection closed before the reply")
 }
 
-func TestSharedAttachmentKeepsOrderAndProgressAtOwnerOfPreviousVersion(t *testing.T) {
+func TestOwnerWithoutThePresentForwardingVersionIsRefusedWithTheUpgradeStep(t *testing.T) {
 	owner := startGatedOwner(t)
 	owner.hasPreviousVersion.Store(true)
-	proxy := startSharedProxy(t, owner.controller, false)
-	nbdtest.RequireSuccess(t, checkSuccessorOfClosedClient(t, owner, proxy))
-	guest := dialWriter(t, proxy.URI)
-	dialWriter(t, owner.getURI())
-	requireWrite(t, guest)
+	options := nbd.DialOptions{SessionID: 1, UseWriteNumbers: true, UseForwarding: true}
+	_, err := nbd.DialExport(t.Context(), owner.getURI(), options)
+	if expected := "forwarding option, so upgrade it"; err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("the handshake returned %v, expected an error with %q", err, expected)
+	}
 }
 
 func TestSharedAttachmentConfirmsWritesWhileOwnerRefusesConnections(t *testing.T) {
