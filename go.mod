@@ -7,6 +7,7 @@ require (
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0
 	github.com/KimMachineGun/automemlimit v1.0.2
 	github.com/agnivade/levenshtein v1.2.2
+	github.com/bufbuild/protocompile v0.14.1
 	github.com/container-storage-interface/spec v1.14.0
 	github.com/dustin/go-humanize v1.0.1
 	github.com/klauspost/compress v1.20.1

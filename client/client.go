@@ -1,9 +1,3 @@
-// Package client administers an epochvol cluster and performs block I/O on its volumes.
-//
-// Every administration call is retried across the cluster's controllers until one answers, so an
-// election or a dead, paused or partitioned controller costs time but causes no error. Use
-// connect.CodeOf to classify an error; connect.CodeUnavailable means that no controller answered,
-// and the call may or may not have taken effect.
 package client
 
 import (

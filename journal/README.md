@@ -131,6 +131,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 
 ## Measurements
 
+- [The manual's measurements up to 0.5.0](measurements-0.5.0.md)
 - [The baseline](baseline.md)
 - [Runs on one machine](measurements.md)
 - [One machine, up to 91abe14](measurements-91abe14.md)
@@ -164,6 +165,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 
 ## Reviews
 
+- [The manual: its structure, and the old guarantees against the new](manual.md)
 - [Leads that nobody has confirmed](open-leads.md)
 - [The independent check](independent-check.md)
 - [Review of the first version](review.md)

@@ -50,7 +50,7 @@ func readPodTemplates(t *testing.T) map[string]corev1.PodTemplateSpec {
 // The image's tag has no version, so `kubectl apply` replaces only the pods whose template has changed.
 func TestEachReleaseChangesEveryPodTemplate(t *testing.T) {
 	changelog, err := os.ReadFile("../../CHANGELOG.md")
-	match, templates := regexp.MustCompile(`The previous release is commit (\w+)`).FindSubmatch(changelog), readPodTemplates(t)
+	match, templates := regexp.MustCompile(`The previous release is (\d+\.\d+\.\d+)`).FindSubmatch(changelog), readPodTemplates(t)
 	if match == nil || len(templates) < 4 {
 		t.Fatalf("match=%q templateCount=%d err=%v, expected the previous release and 4 templates", match, len(templates), err)
 	}

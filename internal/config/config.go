@@ -99,7 +99,7 @@ type Replication struct {
 	// BackfillRate bounds the bytes per second that one node receives by backfill, separately for
 	// mirrors and for remote copies. With 0, repair takes what clients leave.
 	BackfillRate ByteSize `yaml:"backfill_rate,omitempty"`
-	// ScrubRate is the bytes per second of a scrub, unless ScrubPeriod requires more.
+	// ScrubRate is the bytes per second of a scrub, unless `scrub_period` requires more.
 	ScrubRate ByteSize `yaml:"scrub_rate"`
 	// ScrubPeriod is the time in which each node reads all its data once to find corruption.
 	ScrubPeriod time.Duration `yaml:"scrub_period"`

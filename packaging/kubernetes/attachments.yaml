@@ -8,7 +8,7 @@ spec:
   template:
     metadata:
       labels: {app: epochvol-attachments}
-      annotations: {csi.epochvol.io/previous-release: 77829a80} # Each release replaces the pods, also under the same image tag.
+      annotations: {csi.epochvol.io/previous-release: "0.5.0"} # Each release replaces the pods, also under the same image tag.
     spec:
       hostNetwork: true # An attachment can be resumed only in its own network namespace.
       hostPID: true # The first process of a PID namespace cannot end before a child that waits for a device.

@@ -7,7 +7,7 @@ spec:
   template:
     metadata:
       labels: {app: epochvol-node}
-      annotations: {csi.epochvol.io/previous-release: 77829a80} # Each release replaces the pods, also under the same image tag.
+      annotations: {csi.epochvol.io/previous-release: "0.5.0"} # Each release replaces the pods, also under the same image tag.
     spec:
       hostNetwork: true # The plugin starts before the node's pod network.
       priorityClassName: system-node-critical

@@ -69,7 +69,7 @@ spec:
   template:
     metadata:
       labels: {app: epochvol-recovery}
-      annotations: {csi.epochvol.io/previous-release: 77829a80} # Each release replaces the pods, also under the same image tag.
+      annotations: {csi.epochvol.io/previous-release: "0.5.0"} # Each release replaces the pods, also under the same image tag.
     spec:
       serviceAccountName: epochvol-recovery
       priorityClassName: system-cluster-critical

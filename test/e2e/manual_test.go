@@ -23,7 +23,7 @@ var (
 // Each page is one bash script, on its own cluster. testdata/manual/PAGE.sh creates what the page presupposes.
 func TestManualCommandsRunUnderTLS(t *testing.T) {
 	markParallel(t)
-	requirePrograms(t, "bash", "timeout", "qemu-io", "qemu-img", "nbdcopy", "nbdinfo", "curl", "openssl")
+	requirePrograms(t, "bash", "timeout", "qemu-io", "qemu-img", "nbdcopy", "nbdinfo", "curl", "jq", "openssl")
 	for _, page := range loadManualPages(t) {
 		if len(page.runnable) == 0 {
 			continue
@@ -63,6 +63,7 @@ func (c *testCluster) buildManualScript(page manualPage, workDirectory string) s
 		{"127.0.0.1:10809", findUnusedAddress(c.t)},
 		{"host=10.0.1.1,port=10809", "host=" + strings.Replace(node.NBDAddress, ":", ",port=", 1)},
 		{"10.0.1.1:11200", node.ControlAddress},
+		{"10.0.1.1:11400", c.config.Controllers[0].APIAddress},
 		{"/tmp/", workDirectory + "/"},
 		{"/run/epochvol/", workDirectory + "/"},
 	}

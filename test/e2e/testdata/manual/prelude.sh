@@ -43,7 +43,7 @@ epochvol() {
     bench*) command epochvol "$@" "${bench_flags[@]}" "${open_loop_flags[@]}" ;;
     local\ up\ *) command epochvol "$@" --owner-pid $$ --capacity 1GiB "${local_up_flags[@]}" ;;
     # These need a failover or a resynchronization to have ended, which takes longer on a loaded machine.
-    failover\ show\ * | failover\ export\ * | region\ failback\ *) wait_until command epochvol "$@" ;;
+    failover\ show\ * | failover\ export\ * | incident\ show | region\ failback\ *) wait_until command epochvol "$@" ;;
     *) command epochvol "$@" ;;
   esac || { echo "epochvol $*" >>"$failure_log"; return 1; }
 }

@@ -1,0 +1,1 @@
+curl() { command curl --silent --show-error --noproxy '*' "$@"; }

@@ -1,4 +1,0 @@
-bench_flags+=(--warmup 0s --duration 3s)
-open_loop_flags+=(--burst-factor 3 --burst-start 1s --burst-duration 1s)
-# The page passes --config cluster.yaml.
-cd "$(dirname "$EPOCHVOL_CONFIG")" || exit
