@@ -12,7 +12,7 @@ import (
 // client that connected since. The owner enforces it, at the moment at which it executes a write.
 // A proxy only tells the owner when each write's client was last known to be open, and checks again
 // if the owner asks.
-// See docs/nbd.md, "Writes of a closed client".
+// See docs/reference/nbd.md, "Writes of a closed client".
 
 // ForwardedClient submits the requests of one client of a proxy. Its Device needs AttachOptions.IsForwarding.
 type ForwardedClient struct {

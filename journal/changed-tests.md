@@ -267,7 +267,7 @@ A lossless fork now begins a generation if the group has a reference copy and it
 
 ## The manual's takeover script
 
-The script in docs/hosts.md now uses `attachment add --device`, and the test machines have no nbd driver. `scripts/postgres-takeover` replaces that one line with the nbdfuse and loop commands that the manual had. Its workload and checks are unchanged, and `TestKernelDeviceFailsAndNeverReconnects` runs `--device --takeover` in a guest.
+The script in docs/how-to/attach.md now uses `attachment add --device`, and the test machines have no nbd driver. `scripts/postgres-takeover` replaces that one line with the nbdfuse and loop commands that the manual had. Its workload and checks are unchanged, and `TestKernelDeviceFailsAndNeverReconnects` runs `--device --takeover` in a guest.
 
 ## Advice to force a promotion
 
@@ -569,7 +569,7 @@ Models that wrote none of the changes compared the tests with that commit. These
 |---|---|---|---|
 | `TestFleetStaysEvenThroughFailoverAndFailback` | Groups that had moved for load were exempt from the count of peers, and any number of `hot_node` moves from the count of pauses | No group may be exempt before the failback. After it, at most 8 are, with at most 8 such moves. The model has 4 and 3 | That a failback pauses only its own volumes, and leaves an owner at most 16 peers. A moved group keeps its former owner's standby, so one owner has 18 |
 | `TestOverfullNodeShedsStandbysToFewPeers` | It shares that count of peers | No group may be exempt | Nothing |
-| `TestNodeWithSaturatedCPUsShedsOnlyItsExcess` | The case without reads, and a delay that outlasts the shedding | The first is back, and the node must never be declared slow. `TestLastingSaturationShedsEveryGroupWithoutAVerdict` has the second | That a delayed node keeps its share. Without reads it kept all 36 volumes, and now keeps 19. Under a lasting delay it kept at least 18, and now has none after 12 s, or 24 s with reads. [Long delays](../docs/slow-nodes.md#busy-nodes) now shed load by design |
+| `TestNodeWithSaturatedCPUsShedsOnlyItsExcess` | The case without reads, and a delay that outlasts the shedding | The first is back, and the node must never be declared slow. `TestLastingSaturationShedsEveryGroupWithoutAVerdict` has the second | That a delayed node keeps its share. Without reads it kept all 36 volumes, and now keeps 19. Under a lasting delay it kept at least 18, and now has none after 12 s, or 24 s with reads. [Long delays](../docs/how-to/node-failure.md#slow-nodes) now shed load by design |
 | `TestLinksCarryTheLoadToLateFollowers`, `TestTimelyWitnessHidesALateStandby` | They required 99% of all submissions, but not replies to 85% of each volume's load | At the old tests' delay of 200 ms, and behind a timely witness, each volume needs 85% again, from the old warm-up of 3 s on. At 400 ms it needs 75% | The replies are counted over 7 s instead of 2. In the old 2 s the worst volume has exactly 85% at 200 ms, which leaves no margin. If all followers' machines are 400 ms late, it has only 18% to 37% there, and 80% to 85% over 7 s. A node has 8 volumes instead of 4 |
 | `TestFullStoreKeepsWorkingAndRecovers` | Its bound on the empty store's size came from the product's count of spare files | The constant of 6 segments is back for 4 and 16 MiB | The store of 2 MiB may take 7. It takes 6.5, since its half-full log segment requires a third spare file |
 

@@ -62,7 +62,7 @@ At first a fill freed none of the source's replaced blocks before its end, so a 
 
 ## Measurements
 
-[The manual](../docs/clones.md#speed) has the times. They pass in the listing of the source, and in the polls and commits of the snapshot, the record and its completion, whatever the size. Before the command listed its source, it took 0.65 to 1.02 s; those runs were on another occasion. The fills of 2.5 GiB ran at about 570 MB/s on each of two nodes.
+[The manual](measurements-0.5.0.md#clones) has the times. They pass in the listing of the source, and in the polls and commits of the snapshot, the record and its completion, whatever the size. Before the command listed its source, it took 0.65 to 1.02 s; those runs were on another occasion. The fills of 2.5 GiB ran at about 570 MB/s on each of two nodes.
 
 A fill slows the clone's client. fio ran 500 random 4 KiB reads and 500 writes a second for 3 s on a clone of 1 GiB, during its fill and after it, three times each. The whole cluster shared three cores and one disk, so both fills used that disk.
 

@@ -21,7 +21,7 @@ The protocol must run unchanged in a deterministic simulation, and the quorum's 
 
 ## The resulting rules at e91757d
 
-The controller whose etcd member is the Raft leader is active. It calls each node four times a second, delivers the records that changed and reads the node's status (`coordinator/poll.go`). If its own link to a region is cut, it calls through the third region's controller. Every change is a compare-and-swap on one group's record, so two active controllers are safe. The floors of all nodes go to the [quorum](../docs/quorum.md) in one batch a second (`coordinator/floors.go`).
+The controller whose etcd member is the Raft leader is active. It calls each node four times a second, delivers the records that changed and reads the node's status (`coordinator/poll.go`). If its own link to a region is cut, it calls through the third region's controller. Every change is a compare-and-swap on one group's record, so two active controllers are safe. The floors of all nodes go to the [quorum](../docs/how-to/quorum.md) in one batch a second (`coordinator/floors.go`).
 
 A starting node increments its incarnation on disk and then in the quorum before it serves. A disk that is empty, a file-level copy of an open store (`node/run_marker.go`), or behind the incarnation or the store position that the quorum or a peer has seen, gets a new store ID (`coordinator/registration.go`, `restore.go`). No record counts that store until it has been added as a new follower.
 

@@ -112,7 +112,7 @@ The rule may cost light volumes latency. On a quiet machine, with 31 ms, their p
 |---|---|
 | The commit | The running commit, and its own. Each has at most 2 MiB of clients' writes, 2 MiB of mirrors' copies, and about 2 MiB from each node of another region. |
 | The link to the mirror | 1.5 MiB, plus two round trips of the link's rate |
-| The link to another region | Only a synchronous flush waits for it, behind [one window](../docs/architecture.md#admission). |
+| The link to another region | Only a synchronous flush waits for it, behind [one window](../docs/explanation/loss-window.md#admission). |
 | Disk reads | 8 MiB of running reads |
 | The node's threads | One step of 256 KiB on another connection |
 | Garbage collection that is behind | Nothing, for the volume's first 600 KiB during each wait |

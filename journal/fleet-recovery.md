@@ -5,12 +5,12 @@
 2. When have half, 90% and the last of the volumes passed each step of a node's and a region's recovery in a burst, and why are the last ones last?
 3. How long do a second node's loss during the outage and the failback take under load?
 4. Added after the whole fleet's run: which step do the last volumes of a failback wait for? A quarter with a build that logs each step answers it.
-5. What does the release carry at full size, and how long do its recoveries and its failback take, after the later changes to takeovers, tails and next mirrors? Only the whole fleet gives the figures of docs/fleet.md.
+5. What does the release carry at full size, and how long do its recoveries and its failback take, after the later changes to takeovers, tails and next mirrors? Only the whole fleet gives the figures of docs/reference/performance.md.
 
 One machine cannot answer them. They need nodes whose own cores and disks are saturated while the controllers' and the clients' are not. A quarter of the fleet has the same load for each node, so it answers them first. The whole fleet then adds the controller's work for 1,333 volumes at once.
 
 ## Method
-The machines and load are those of [docs/fleet.md](../docs/fleet.md), with the defaults and stores at the documented size. A quarter has 12 nodes and 1,000 volumes. Each fault falls into a burst of three times the load. A killed node restarts after 12 to 20 s, and the region is cut off and killed with the active controller.
+The machines and load are those of [docs/reference/performance.md](../docs/reference/performance.md#separate-machines), with the defaults and stores at the documented size. A quarter has 12 nodes and 1,000 volumes. Each fault falls into a burst of three times the load. A killed node restarts after 12 to 20 s, and the region is cut off and killed with the active controller.
 
 The steps are the times of the failover reports, in seconds from the last contact: half / 90% / last. "Writable" is the incident's median and last. Each row is one run on its own set of machines, and `check` found no violation in any.
 
@@ -88,7 +88,7 @@ My first guess was that the comparisons queue, since an owner runs one batch at 
 
 ## The release: the whole fleet at c1147f94
 
-One set of machines ran the burst, and then the faults. `check` found no violation in either run. [docs/fleet.md](../docs/fleet.md) has the clients' figures.
+One set of machines ran the burst, and then the faults. `check` found no violation in either run. [docs/reference/performance.md](../docs/reference/performance.md#separate-machines) has the clients' figures.
 
 | Fault | Volumes | Detected | Sealed | Fetched | Committed | Writable |
 |---|---|---|---|---|---|---|

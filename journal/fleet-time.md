@@ -8,7 +8,7 @@
 One machine cannot answer them: 48 nodes at this rate need 192 cores, and share one disk there. A quarter has a fifth of the peers, which is the first question.
 
 ## Method
-The machines, links and load are those of [docs/fleet.md](../docs/fleet.md): 48 storage machines with 4 shared cores, TLS, stores 69% full, and every read verified. The generators offer 296,400 blocks/s, and fio the rest. A run is 40 s of that load, or 80 s after the changes, and then 60 s of three times as much. `scripts/fleet report` prints every figure.
+The machines, links and load are those of [docs/reference/performance.md](../docs/reference/performance.md#separate-machines): 48 storage machines with 4 shared cores, TLS, stores 69% full, and every read verified. The generators offer 296,400 blocks/s, and fio the rest. A run is 40 s of that load, or 80 s after the changes, and then 60 s of three times as much. `scripts/fleet report` prints every figure.
 
 A generator skips what exceeds 2 s of backlog. So a machine's time is the offered blocks of its volumes, divided by the rate at which they were carried. The waits are `epochvol_write_wait_seconds_total`.
 

@@ -27,7 +27,7 @@ epochvol bench --volumes 167 --first-index 1 --seed 1 --rate 12500 --working-set
 epochvol check run.history            # after a fault, with --fault-time
 ```
 
-The load is the [database mix](../docs/bench.md) on 4,000 volumes of 200 GiB. Each generator skews its own volumes, so the 24 busiest have 0.4% of the rate each.
+The load is the [database mix](../docs/reference/performance.md) on 4,000 volumes of 200 GiB. Each generator skews its own volumes, so the 24 busiest have 0.4% of the rate each.
 Latency percentiles are the median of the generators', with the worst generator's in brackets. A region is lost by cutting it off silently and then cutting its power.
 
 ## Throughput
@@ -69,7 +69,7 @@ The load is 300,000 blocks/s, and 900,000 in the burst. In the last column, the 
 | Worst lag in the surviving regions | 2.5 | 2.3 | 1.4 | 1.9 |
 | The burst ends; commit p99 is under 400 ms again | 31; about 55 | 29; about 45 | 21; about 40 | 18; still 860 ms at 45 |
 
-Nothing was left to [fetch](../docs/architecture.md#recovery) after the seal: that step took at most 23 ms. Two regions carried 480,000 to 640,000 blocks/s of the burst.
+Nothing was left to [fetch](../docs/explanation/architecture.md#recovery) after the seal: that step took at most 23 ms. Two regions carried 480,000 to 640,000 blocks/s of the burst.
 
 ![Throughput, writable volumes, commit p99 and lag through the loss and return of a region](failover-two-copies.svg)
 
@@ -112,7 +112,7 @@ Two nodes a region, 300 volumes, and a queue that drops at each node's limit tow
 | | To a sixth | **5.7, 7.4, 7.5** |
 | 40 Mbit/s to the paused region, 8 between the others, 1% (a slightly earlier version) | The region's loss | **19, 23, 25** |
 
-That commit had about four times the present [budget](../docs/architecture.md#admission). The [guarantees](../docs/guarantees.md#limits) give the present limits.
+That commit had about four times the present [budget](../docs/explanation/loss-window.md#admission). The [guarantees](../docs/reference/guarantees.md#limits) give the present limits.
 
 Without a fault, at 9 Mbit/s and 0.5% loss, the worst lag of 36 overloads of 46 s was 2.4 s at the median and 3.4 s at most, nearly always in the first 10 s (9356ffb).
 
@@ -140,4 +140,4 @@ After the loss of that region (cb72c06; 294 processes; the leader survived), **t
 with 28,000 transactions in the busiest second at a mean latency of 525 ms. 87 acknowledged writes were lost and reported.
 
 In another run (1182158; 22 of the 24 generators), the region was `active` 35 s after its return, and the database stayed at 56 MiB with the reports. The failback moved about 120 volumes a second;
-the run ended after 37,079. That is the [pace of planned moves](../docs/architecture.md#handovers) at a pause of about 1 s each. Commit p99 stayed at 13 to 17 ms meanwhile.
+the run ended after 37,079. That is the [pace of planned moves](../docs/explanation/architecture.md#handovers) at a pause of about 1 s each. Commit p99 stayed at 13 to 17 ms meanwhile.

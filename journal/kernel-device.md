@@ -14,7 +14,7 @@ Statements about the driver are from `drivers/block/nbd.c` of Debian's 6.1 and 6
 | ublk | Debian 12's 6.1 lacks it, and it would be a second data path |
 
 The kernel gets one end of a socket pair. A listening socket would let another program write under the mounted filesystem, and its path has a limit of 108 bytes.
-The requests take the proxy's usual path, so the rates equal those of `nbd-client` within the noise; docs/devices.md has them.
+The requests take the proxy's usual path, so the rates equal those of `nbd-client` within the noise; docs/how-to/attach.md has them.
 
 ## One socket, no timeout
 

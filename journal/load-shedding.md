@@ -64,7 +64,7 @@ Handovers leave a node with its mirrors and standbys. A late mirror costs a writ
 | A verdict once the node has shed everything | Not built: it retires the node's mirrors, and a region that is 70% full has no room for their copies |
 | Move the standbys | Not built: a copy takes longer than most episodes of steal, and loads the node further |
 | A flag in the node's record after 8 s at 3 times the median delay, which only makes the witness confirm too | Built, and dropped |
-| **Each owner hedges the groups that a late standby delays** | Chosen. It is part of the [rule for late followers](../docs/architecture.md#late-followers), and sends twice only what waits |
+| **Each owner hedges the groups that a late standby delays** | Chosen. It is part of the [rule for late followers](../docs/explanation/loss-window.md#late-followers), and sends twice only what waits |
 
 With the flag, a simulated synchronous commit behind a standby with steal took 61 to 110 ms instead of 210 to 245. On real processes, with one of three standbys' nodes at a third of a core, it raised the WAN's bytes for a block from 4,265 to 5,645, although no write had waited. In one seed of the random faults it also never ended on an idle cluster, for a reason that was not found.
 

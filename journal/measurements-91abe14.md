@@ -1,8 +1,8 @@
 # One machine, up to 91abe14
 
-These were the published figures of 91abe14, which "this release" means here. Each load had a warm-up, which hid the start from idle. A **block** is 4 KiB, and a **commit** is a write and its flush. **Protected throughput** is the highest rate of the [database mix](../docs/bench.md#the-database-mix) at which commit p99 stays under 5 ms and lag under 5 s, with garbage collection running and every read verified.
+These were the published figures of 91abe14, which "this release" means here. Each load had a warm-up, which hid the start from idle. A **block** is 4 KiB, and a **commit** is a write and its flush. **Protected throughput** is the highest rate of the [database mix](../docs/reference/performance.md) at which commit p99 stays under 5 ms and lag under 5 s, with garbage collection running and every read verified.
 
-`scripts/benchmark CASE...` runs each case on a temporary [local cluster](../docs/local-cluster.md). The machine is a 32-core AMD EPYC virtual machine, which six nodes, three controllers and the load generator share. "Disk" is its one ext4 disk, and "tmpfs" stands in for a fast disk on each node. Round trips between regions are 40, 60 and 80 ms. A range covers three runs of a few seconds, so no figure here is a sustained rate. The figures describe commit a044907, unless they name another. Commit d70e919 keeps two copies of a volume instead of three.
+`scripts/benchmark CASE...` runs each case on a temporary [local cluster](../docs/tutorial/first-failover.md). The machine is a 32-core AMD EPYC virtual machine, which six nodes, three controllers and the load generator share. "Disk" is its one ext4 disk, and "tmpfs" stands in for a fast disk on each node. Round trips between regions are 40, 60 and 80 ms. A range covers three runs of a few seconds, so no figure here is a sustained rate. The figures describe commit a044907, unless they name another. Commit d70e919 keeps two copies of a volume instead of three.
 
 ## Targets
 
@@ -12,7 +12,7 @@ These were the published figures of 91abe14, which "this release" means here. Ea
 | The same on tmpfs | 100,000 | 50,000 | **Missed** |
 | Node CPU for a block, at 100,000 blocks/s on tmpfs | 50 µs | 104 to 107 µs; d70e919 83 to 93 | **Missed** |
 | Idle cluster with 4,000 attached volumes (`idle`, on a loaded machine) | 0.2 cores | 0.28 to 0.30; d70e919 0.44 to 0.47 | **Missed** |
-| [Writes with 1 byte of index memory for each block](../docs/store.md#the-rate-of-one-store), against a cached index | 70% | 78 to 91% | Met |
+| [Writes with 1 byte of index memory for each block](measurements-0.5.0.md#the-rate-of-one-store), against a cached index | 70% | 78 to 91% | Met |
 | [Against Ceph](#compared-with-ceph): writes/s | 12 times | 5.9 times | **Missed** |
 | Against Ceph: writes/s for each core | 30 times | 17 times | **Missed** |
 | Against Ceph: commit latency at depth 1 | 1/12 | 1/8.5 | **Missed** |
@@ -36,7 +36,7 @@ These were the published figures of 91abe14, which "this release" means here. Ea
 | Node CPU for a block at 50,000 blocks/s | 137 to 149 µs | 152 to 158 µs |
 | Node CPU for a block at 100,000 blocks/s | 103 to 113 µs | 111 to 112 µs |
 
-On the disk, where each of those commits waited for a [second sync](bugs/missing-log-segment.md#the-mark-in-every-commit), which only a commit above 64 KiB [still needs](../docs/store.md#writes), commit p99 at 15,000 blocks/s is above 5 ms in every run. The median protected throughput falls to a third. These runs used `RATES="5000 15000 30000"`.
+On the disk, where each of those commits waited for a [second sync](bugs/missing-log-segment.md#the-mark-in-every-commit), which only a commit above 64 KiB [still needs](../docs/explanation/store.md#writes), commit p99 at 15,000 blocks/s is above 5 ms in every run. The median protected throughput falls to a third. These runs used `RATES="5000 15000 30000"`.
 
 | | a044907 | This release, at c1807e6 |
 |---|---|---|
@@ -74,11 +74,11 @@ In three more alternating runs on tmpfs, 4,000 volumes under `bench --rate 15000
 
 ### What limits it
 
-A node reports [the stages of its slowest writes](../docs/runbook.md#requests-are-slow). [The journal](protected-throughput.md) has them for every run.
+A node reports [the stages of its slowest writes](../docs/how-to/monitor.md#slow-requests). [The journal](protected-throughput.md) has them for every run.
 
 | Miss | Cause |
 |---|---|
-| Commit p99 on the disk | At 25,000 blocks/s, the loss window's [budget](../docs/architecture.md#admission) makes 0.4 to 0.8% of the writes wait for another region. Six stores also share one disk. |
+| Commit p99 on the disk | At 25,000 blocks/s, the loss window's [budget](../docs/explanation/loss-window.md#admission) makes 0.4 to 0.8% of the writes wait for another region. Six stores also share one disk. |
 | Commit p99 on tmpfs | No stage dominates. The slowest writes spend 1 to 2 ms each in the store's queue, in its commit, and in replication. |
 | CPU for a block | A prototype without an index, leases or a third copy needs 42 to 45 µs. In a node, the engine takes a quarter of the time, and socket calls a fifth. |
 

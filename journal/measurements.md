@@ -274,7 +274,7 @@ The slow run resembles one of f029e76 above, and the disk's slow phase is its li
 | Sequential reads, MB/s | 428, 374, 448 | 406, 447, 456 |
 
 ## After 91abe14
-[docs/performance.md](../docs/performance.md) has the figures. Each row ran on its own machine.
+[docs/reference/performance.md](../docs/reference/performance.md) has the figures. Each row ran on its own machine.
 
 | Cases | Commit | Against 91abe14 |
 |---|---|---|

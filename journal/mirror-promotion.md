@@ -53,7 +53,7 @@ A mirror with a complete copy takes over from its owner by the same procedure (`
 
 | Form | What ends the epoch | The old owner becomes | Report |
 |---|---|---|---|
-| Silent owner: dead, paused, cut off, or with a hung disk | The seals of all remote followers, then the lease wait or a [fence in memory](../docs/fencing.md#fences-in-memory) | An uncounted replica | `node_loss` |
+| Silent owner: dead, paused, cut off, or with a hung disk | The seals of all remote followers, then the lease wait or a [fence in memory](../docs/explanation/fencing.md#leases) | An uncounted replica | `node_loss` |
 | Slow owner | The same | An uncounted replica | `slow_node` |
 | Planned handover | The seals of the owner and a remote follower | The mirror | None |
 

@@ -53,11 +53,11 @@ With a 48 MiB tmpfs under an owner of 1 GiB, the node exited with `no space left
 
 ## The node's process at e91757d
 
-- It logs JSON to standard error. On SIGTERM it [hands its volumes over](../docs/runbook.md#upgrade-or-restart-the-nodes), for up to 60 s. It then stops admitting writes, waits up to 2 s for its followers, and exits.
-- `control_address` serves `/metrics`, `/healthz` (the event loop responds), `/readyz` (the node is [healthy](../docs/slow-nodes.md), and a controller has registered it) and `/debug/pprof/`.
+- It logs JSON to standard error. On SIGTERM it [hands its volumes over](../docs/how-to/upgrade.md#restart-a-node), for up to 60 s. It then stops admitting writes, waits up to 2 s for its followers, and exits.
+- `control_address` serves `/metrics`, `/healthz` (the event loop responds), `/readyz` (the node is [healthy](../docs/how-to/node-failure.md#slow-nodes), and a controller has registered it) and `/debug/pprof/`.
 - It locks its data directory, and refuses one that belongs to another node or cluster.
-- It replaces a store only if its index or metadata fails a checksum repeatedly, and keeps the old one for you to delete. The [runbook](../docs/runbook.md#a-disk-fails-or-a-store-is-corrupt) covers each kind of disk failure.
-- It runs with `GOGC=200` and a `GOMEMLIMIT` of 1792 MiB plus 1.5 times its [index memory](../docs/configuration.md#index-memory), or 512 MiB below a lower memory cap, unless the environment sets them. The node deducts its clients' socket buffers from the default limit. Its caches and buffers shrink with that limit. It may open as many files as its hard limit allows.
+- It replaces a store only if its index or metadata fails a checksum repeatedly, and keeps the old one for you to delete. The [runbook](../docs/how-to/node-failure.md#a-disk-fails) covers each kind of disk failure.
+- It runs with `GOGC=200` and a `GOMEMLIMIT` of 1792 MiB plus 1.5 times its [index memory](../docs/how-to/size.md#memory), or 512 MiB below a lower memory cap, unless the environment sets them. The node deducts its clients' socket buffers from the default limit. Its caches and buffers shrink with that limit. It may open as many files as its hard limit allows.
 - It needs a filesystem with `fallocate`; ext4, XFS and Btrfs were checked.
 - It reads with Linux AIO, and takes at most 256 events of `fs.aio-max-nr`. If `io_setup` fails, for example at that limit, it logs a warning and uses a thread for each read.
 - It commits with io_uring on Linux 5.12 or later. Where io_uring is not permitted, as in many containers, it logs that and uses a thread for each commit.

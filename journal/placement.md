@@ -162,7 +162,7 @@ Seed 5105818 was a defect of the test. Two fillers for 76 and 86% filled the sta
 
 Each owner reports its groups' sizes and log growth once a second. The coordinator averages the write rates over a minute (`coordinator/placement/load.go`).
 
-A replica goes to the node where it adds least to the squares of the replica count, the data and the write rate (`choice.go`). An owner's followers are among its **partners**, eight in its own region and four in each other, unless none is up or has room. A mirror is outside its owner's [failure domain](../docs/configuration.md#failure-domains), unless the region has only one. In a large region, eight nodes therefore take over a lost node's volumes, and 16 send the copies for new mirrors. A node has room up to its region's **fill limit**: 70% of its usable bytes, or 3 points above the region's mean if that is higher. The fill in this section excludes mirrors' copies, which give way to all other data.
+A replica goes to the node where it adds least to the squares of the replica count, the data and the write rate (`choice.go`). An owner's followers are among its **partners**, eight in its own region and four in each other, unless none is up or has room. A mirror is outside its owner's [failure domain](../docs/how-to/deploy.md#failure-domains), unless the region has only one. In a large region, eight nodes therefore take over a lost node's volumes, and 16 send the copies for new mirrors. A node has room up to its region's **fill limit**: 70% of its usable bytes, or 3 points above the region's mean if that is higher. The fill in this section excludes mirrors' copies, which give way to all other data.
 
 The copy for a drain, a lost node or a move may fill a node to **88%** if none has room, counting the copies on their way there (`capacity.go`). If it fits nowhere it waits, and `status`, `volume show` and `node drain` say so. Meanwhile a draining standby stays, and the witness takes the log of a lost one.
 

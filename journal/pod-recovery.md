@@ -2,7 +2,7 @@
 
 The storage failed over in 11 s, and the pod stayed on its dead node: Kubernetes marked the node unreachable after 49 s, marked the pod
 `Terminating` after 348 s, and never replaced it. On a live node, a container restarted twice on the same failed mount.
-docs/kubernetes.md has the measurements of the present design. The rejections below were reasoned, unless they have a number.
+docs/how-to/kubernetes.md has the measurements of the present design. The rejections below were reasoned, unless they have a number.
 
 | Question | Choice | Rejected, and why |
 |---|---|---|

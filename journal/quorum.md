@@ -187,7 +187,7 @@ A stream between members is replaced after 5 s without progress, and the transfe
 ## The check against the nodes at e91757d
 
 Controllers observe each other's progress about twice a second. The nodes are a second check, for
-[a restore that no answering controller can see](../docs/guarantees.md#limits). Each active controller commits a random term ID
+[a restore that no answering controller can see](../docs/reference/guarantees.md#limits). Each active controller commits a random term ID
 before its first change, and a node stores the revision and the term of its records. If the quorum's last 32 terms
 contradict a node, the controller changes nothing more, and its log and every command say so.
 

@@ -4,7 +4,7 @@ c65b302f has the last change of the product: two small fixes of the controller, 
 
 | Check | Commit | Result |
 |---|---|---|
-| 50,000 fresh seeds | c1ab2b4f | Five failed: [a check that was too narrow](open-leads.md#a-report-without-an-upper-bound), and a region that stayed `resyncing`, which a82fbac0 fixed |
+| 50,000 fresh seeds | c1ab2b4f | Five failed: [a check that was too narrow](open-leads.md), and a region that stayed `resyncing`, which a82fbac0 fixed |
 | 50,000 more | e32d651e | Two failed: [a hidden remote hole](bugs/fork-beyond-intact-owner-hides-remote-hole.md) and [a panic](bugs/controller-panics-on-unreported-witness.md) |
 | 50,000 more, from 9800000 | c65b302f | All passed |
 | The outage cycle at the documented size | c65b302f | 10 of 10 |

@@ -10,7 +10,7 @@
 
 ## Order
 
-`transfer/scheduler.go` sorts the backfills at each tick. [Repair](../docs/repair.md) has the rules.
+`transfer/scheduler.go` sorts the backfills at each tick. [Repair](../docs/how-to/node-failure.md#repair) has the rules.
 
 A fixed count of jobs was rejected without a trial: thousands of small holes would each cost a round trip in turn, and a silent source would hold the slots. Every job therefore reads one chunk at once, and a source admits jobs until they fill its window.
 
@@ -100,7 +100,7 @@ Merging them would rewrite the path of every failover, and was not attempted.
 
 ## Against 91abe14
 
-The runs of [the manual](../docs/repair.md#speed) alternated with runs of 91abe14, with one volume of 1 GiB and default settings.
+The runs of [the manual](measurements-0.5.0.md#repair) alternated with runs of 91abe14, with one volume of 1 GiB and default settings.
 
 | MB/s | 91abe14 | With pipelined backfills |
 |---|---|---|

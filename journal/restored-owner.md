@@ -30,4 +30,4 @@ Remote followers store no position. Their log's end is their evidence.
 
 ## The rule at e91757d
 
-A restore is recognized if a remote follower, the mirror or a reporting client has seen a later state. The mirror saves the owner's position within about 60 ms while it receives writes, and 0.25 s after the last one, so that it survives a power loss of the region. A block-level snapshot that is newer than all that they saw cannot be told from a crash; see [restored disks](../docs/guarantees.md#limits).
+A restore is recognized if a remote follower, the mirror or a reporting client has seen a later state. The mirror saves the owner's position within about 60 ms while it receives writes, and 0.25 s after the last one, so that it survives a power loss of the region. A block-level snapshot that is newer than all that they saw cannot be told from a crash; see [restored disks](../docs/reference/guarantees.md#limits).

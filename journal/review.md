@@ -36,7 +36,7 @@ Left as they are: a small `requireSuccess` in several test packages, and the thr
 | `CLOCK_BOOTTIME` includes a suspension | clock_gettime(2) | Holds |
 | etcd evaluates all nested conditions before any change | `compareToPath` in etcd's `txn` package | Holds |
 | A watch response never splits a revision | `eventBatch.add` in etcd's `mvcc` package | Holds |
-| FUA is accepted on every command; the shape of structured read, error and block status replies | NBD's `doc/proto.md` | Holds. `NO_HOLE` reserves no space, which `docs/nbd.md` states |
+| FUA is accepted on every command; the shape of structured read, error and block status replies | NBD's `doc/proto.md` | Holds. `NO_HOLE` reserves no space, which `docs/reference/nbd.md` states |
 
 # Review of the store, the link budget, rebalancing and the reactor
 

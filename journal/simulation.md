@@ -5,7 +5,7 @@ The engine and the coordinator were written before they had ever run. Faults on 
 and the defects that matter need three or four faults in one order.
 
 ## Design
-One event queue in virtual time runs the production `replication.Engine`, `coordinator.Coordinator` and `store.Store`. docs/testing.md lists the faults and the checks.
+One event queue in virtual time runs the production `replication.Engine`, `coordinator.Coordinator` and `store.Store`. docs/explanation/testing.md lists the faults and the checks.
 
 - **An exact model instead of `internal/history`.** That checker sees what clients see, and must allow every outcome of a write without a reply. The simulation reads
   each record from the owner's store as it is appended, matches it to a pending request, and so knows every volume at every sequence of every epoch. Any replica can

@@ -86,7 +86,7 @@ A needs 8,300 bytes for the mix at 70% and 11,800 at 80%. A keeps one disadvanta
 | Tail | The whole records above the horizon. They can be shipped again, or cut. |
 | Index | The block versions at or below the horizon. A zeroed run of any length is one version. |
 | Pins | Sequences whose state is kept: the explicit ones, and every range end but the last, unless `UnpinRanges` has given those up. |
-| Receipts | The sequences of the writes that a client [may resend](../docs/clients.md#resent-writes). They are derived from the records, and stored in the manifest. |
+| Receipts | The sequences of the writes that a client [may resend](../docs/reference/nbd.md#resent-writes). They are derived from the records, and stored in the manifest. |
 | Archives | Tail records that a cut removed, with their data, for the loss report. |
 
 A version is discarded only when a newer one is at or below the horizon and no pin lies between the two.
@@ -115,7 +115,7 @@ reads return the same invalid bytes. Otherwise it is unreadable, and may be inta
 | A frame header is then invalid too, or a slot table is invalid | The live blocks are found through the index instead. |
 | One superblock copy is invalid | It is rewritten from the other. |
 | Garbage collection cannot read a block | The block's segment stays allocated until the block is repaired or overwritten. More than four such segments give `ErrFailed`. |
-| An index page, the manifest or both superblock copies fail their checksum | `ErrCorrupt`: the node [replaces the store](../docs/runbook.md#a-disk-fails-or-a-store-is-corrupt). |
+| An index page, the manifest or both superblock copies fail their checksum | `ErrCorrupt`: the node [replaces the store](../docs/how-to/node-failure.md#a-disk-fails). |
 | One of those, a log header or a block of the last commit is unreadable | `ErrUnreadable`. The store stops or does not open, and discards nothing. |
 | Data with a valid checksum violates an invariant, or a segment file is missing | `ErrInconsistent`, or a panic if the space accounting is wrong. The store discards nothing. |
 | A write or a sync fails, `ENOSPC` included | `ErrFailed` from every blocking call until a restart. No commit is lost. |

@@ -19,7 +19,7 @@ Of 32 variants of `cluster.yaml` (CRLF, a byte order mark and others), 15 loaded
 | The manual named one step of a CA rotation that restarts the etcd members. Two do, and the quorum has no leader for about 2 s | Corrected |
 
 ## Found by reading
-Imports follow the table of layers that `docs/architecture.md` had until e91757d. No function is unreachable, and the repeated runs of lines are mostly imports, constants and generated code.
+Imports follow the table of layers that `docs/explanation/architecture.md` had until e91757d. No function is unreachable, and the repeated runs of lines are mostly imports, constants and generated code.
 
 | Finding | Change |
 |---|---|

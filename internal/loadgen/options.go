@@ -1,6 +1,6 @@
 // Package loadgen generates load on a cluster through NBD and the public API only. It verifies
 // every read, follows volumes through failovers, and can record a history for package history.
-// docs/bench.md defines the workloads and the figures.
+// doc.go defines the workloads and the figures.
 //
 // A test calls StartRun, injects faults with a NoteFault before each, and then calls StopLoad and Close.
 package loadgen

@@ -111,7 +111,7 @@ func (g *generator) generateAction() action {
 	return action{command: g.pattern.command, position: position, length: g.requestBytes, isCommit: g.pattern.isCommit}
 }
 
-// generateDatabaseAction draws from the table in docs/bench.md.
+// generateDatabaseAction draws from the table in doc.go.
 func (g *generator) generateDatabaseAction() action {
 	switch permille := g.random.IntN(1000); {
 	case permille < 300:

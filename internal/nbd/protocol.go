@@ -1,5 +1,5 @@
 // Package nbd implements the Network Block Device protocol: a server over a Backend, and a
-// pipelined client. docs/nbd.md lists the features, the limits and the private options.
+// pipelined client. docs/reference/nbd.md lists the features, and doc.go the private options.
 //
 // Every integer on the wire is big-endian.
 package nbd

@@ -10,7 +10,7 @@ import (
 // The IDs of the selected metadata contexts. The dirty bitmaps have consecutive IDs.
 //
 // The specification permits ENOSPC for an allocated extent only for reasons that another context
-// defines. That is the purpose of copyOnWriteContextName, whose definition is in docs/nbd.md.
+// defines. That is the purpose of copyOnWriteContextName, whose definition is in docs/reference/nbd.md.
 const (
 	allocationContextID  = 1
 	firstBitmapContextID = 2

@@ -54,7 +54,7 @@ type joinView struct {
 	majorityDuration time.Duration
 }
 
-// decideJoin applies the rules in docs/quorum.md, "Starting a controller".
+// decideJoin applies the rules in doc.go, "Starting a controller".
 func (v joinView) decideJoin() joinDecision {
 	for _, peer := range v.peers {
 		if v.local.BootstrapProcessId != 0 && slices.Contains(peer.Bootstrap.GetProcessIds(), v.local.BootstrapProcessId) {

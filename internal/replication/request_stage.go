@@ -7,7 +7,7 @@ import (
 	"github.com/epochvol/epochvol/internal/store"
 )
 
-// The stages that can hold a request. docs/runbook.md explains them.
+// The stages that can hold a request. docs/how-to/monitor.md explains them.
 const (
 	stageLease         = "lease"
 	stageDiskRead      = "disk_read"

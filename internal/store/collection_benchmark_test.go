@@ -48,7 +48,7 @@ func (g *requestGenerator) drawUniformRequest() (group int, block, blockCount ui
 	return group, index - g.firstIndexes[group], 1
 }
 
-// drawDatabaseRequest approximates the writes of the database mix in docs/bench.md.
+// drawDatabaseRequest approximates the writes of the database mix in internal/loadgen/doc.go.
 func (g *requestGenerator) drawDatabaseRequest() (group int, block, blockCount uint64) {
 	group, block, _ = g.drawUniformRequest()
 	groupBlockCount := g.firstIndexes[group+1] - g.firstIndexes[group]

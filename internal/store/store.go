@@ -1,4 +1,4 @@
-// Package store is the log-structured block store of a node. docs/store.md describes its design.
+// Package store is the log-structured block store of a node. doc.go describes its design.
 //
 // A store has no goroutine, timer or clock, and is deterministic given the order of calls.
 //

@@ -1,6 +1,6 @@
 // Package wan emulates the links between the three regions of a local cluster. Each region
 // reaches the others through an HTTP CONNECT proxy of its own, which delays, limits and
-// withholds the bytes of each connection. docs/local-cluster.md describes the model.
+// withholds the bytes of each connection. doc.go describes the model.
 package wan
 
 import (

@@ -15,7 +15,7 @@
 | The owner stopped sending the log at 94%, which left a hole | It continues |
 | The volume's growth ignored the witness's node | It obeys that node's growth limit, as it does the standby's |
 
-**Cost.** New data of a synchronous volume needs room in three regions, and the node's other volumes reach their limits sooner. The [documented size](../../docs/fleet.md#sizing) has one copy of all data in each region, so by calculation it has room for every second copy once the mirrors' copies have given way.
+**Cost.** New data of a synchronous volume needs room in three regions, and the node's other volumes reach their limits sooner. The [documented size](../../docs/how-to/size.md) has one copy of all data in each region, so by calculation it has room for every second copy once the mirrors' copies have given way.
 
 **What remains.** A witness that has missed more new data than its node can store [cannot catch up](restarted-witness-drops-synchronous-copy.md), and is dropped. The volume is `degraded`, and [relies on its standby](../data-limits.md#a-flush-with-one-remote-copy).
 

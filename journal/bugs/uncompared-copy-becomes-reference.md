@@ -19,7 +19,7 @@
 
 **Why the promotion cannot be avoided.** Take two runs in which the owner's region is lost for good before the comparison. In the first, the standby's copy is correct. In the second it differs, although each block matches its own checksum. The witness has only recent writes and the quorum has no data, so every surviving process has the same evidence in both runs. The two-minute recovery requires the promotion in the first run, so it also happens in the second. A digest that travels with the log would distinguish the runs. But each write would have to look up the block that it overwrites, and no surviving node could repair the copy, so the volume would only be down instead. That was not built.
 
-**The content changed under one generation.** That argument justifies the promotion, but not what followed it. After a node's failure, the divergent standby served the volume, which then returned to the former owner. Its content changed twice in generation 1, and the report was complete and lossless. `coordinator/report_comparison.go` has the rules that [the guarantees](../../docs/guarantees.md#failover-to-an-uncompared-standby) list.
+**The content changed under one generation.** That argument justifies the promotion, but not what followed it. After a node's failure, the divergent standby served the volume, which then returned to the former owner. Its content changed twice in generation 1, and the report was complete and lossless. `coordinator/report_comparison.go` has the rules that [the guarantees](../../docs/reference/guarantees.md#failover-to-an-uncompared-standby) list.
 
 | Option | Result |
 |---|---|

@@ -27,7 +27,7 @@ func (l *testLoad) restartNodeUnderLoad(nodeName string, isKilled bool, isRepair
 	c.waitForVolumes("its copies after the restart of "+nodeName, isRepaired)
 }
 
-// The snapshots and clones count as written data, as docs/fleet.md says. The load fails on any ENOSPC.
+// The snapshots and clones count as written data, as docs/how-to/size.md says. The load fails on any ENOSPC.
 func TestOutageCycleAtTheDocumentedDiskSize(t *testing.T) {
 	const nodesPerRegion, volumeBytes = 3, 2 * mebibyte
 	const volumesPerRegion, snapshotsPerRegion, clonesPerRegion = 54, 2, 2

@@ -8,13 +8,13 @@ import (
 	"testing"
 )
 
-// readDocumentedCapacityFactor returns a region's capacity divided by all written data, from docs/fleet.md.
+// readDocumentedCapacityFactor returns a region's capacity divided by all written data, from docs/how-to/size.md.
 func readDocumentedCapacityFactor(t *testing.T) float64 {
-	content, err := os.ReadFile("../../docs/fleet.md")
+	content, err := os.ReadFile("../../docs/how-to/size.md")
 	requireSuccess(t, err)
 	match := regexp.MustCompile(`([0-9.]+) times the written data in each region`).FindSubmatch(content)
 	if match == nil {
-		t.Fatal("docs/fleet.md has no factor for the disk space")
+		t.Fatal("docs/how-to/size.md has no factor for the disk space")
 	}
 	factor, err := strconv.ParseFloat(string(match[1]), 64)
 	requireSuccess(t, err)

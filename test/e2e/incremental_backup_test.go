@@ -13,7 +13,7 @@ func TestIncrementalBackupOfPostgres(t *testing.T) {
 	if err := checkPostgresPrerequisites(); err != nil && os.Getenv("CI") == "" {
 		t.Skipf("the test needs root and PostgreSQL: %v", err)
 	}
-	page := loadManualPage(t, manualRoot+"/docs/backups.md")
+	page := loadManualPage(t, manualRoot+"/docs/how-to/backups.md")
 	page.name = "backups-postgres.md"
 	page.runnable = append(page.runnable, manualCommand{text: "check_backup"})
 	startCluster(t, "--tls", "--nodes-per-region", "1", "--rtt", "2ms,2ms,2ms").runManualPage(page)
@@ -21,14 +21,14 @@ func TestIncrementalBackupOfPostgres(t *testing.T) {
 
 func TestIncrementalBackupOfZerosAndResize(t *testing.T) {
 	requirePrograms(t, "qemu-io", "qemu-img", "nbdcopy", "nbdinfo")
-	page := loadManualPage(t, manualRoot+"/docs/backups.md")
+	page := loadManualPage(t, manualRoot+"/docs/how-to/backups.md")
 	page.runnable = append(page.runnable, manualCommand{
 		text: `nbdcopy "$(epochvol snapshot uri db tuesday)?tls-certificates=$CERTIFICATES" - | cmp - restored.raw`,
 	})
 	startCluster(t, "--tls", "--nodes-per-region", "1").runManualPage(page)
 }
 
-// backupRecipe holds the commands of docs/backups.md. Each block but the last omits its first line, which has the names.
+// backupRecipe holds the commands of docs/how-to/backups.md. Each block but the last omits its first line, which has the names.
 type backupRecipe struct {
 	page                        manualPage
 	full, increment, conversion []manualCommand
@@ -36,7 +36,7 @@ type backupRecipe struct {
 
 func loadBackupRecipe(t *testing.T) backupRecipe {
 	requirePrograms(t, "qemu-io", "qemu-img", "nbdcopy", "nbdinfo")
-	page := loadManualPage(t, manualRoot+"/docs/backups.md")
+	page := loadManualPage(t, manualRoot+"/docs/how-to/backups.md")
 	findCommand := func(text string) int {
 		return slices.IndexFunc(page.runnable, func(c manualCommand) bool { return strings.Contains(c.text, text) })
 	}

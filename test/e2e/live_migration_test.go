@@ -31,7 +31,7 @@ func (p *interactiveProgram) tryMonitorCommand(command, expectedText string) err
 	return nil
 }
 
-// These are the steps of docs/hosts.md.
+// These are the steps of docs/how-to/attach.md.
 func TestQemuMigratesBetweenHosts(t *testing.T) {
 	requirePrograms(t, "qemu-system-x86_64")
 	c := startCluster(t, "--nodes-per-region", "1")

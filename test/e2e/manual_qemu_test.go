@@ -64,11 +64,11 @@ func (p *interactiveProgram) runQemuIOCommand(command string) {
 	}
 }
 
-// buildRunbookOpenCommand converts the runbook's -drive argument to the equivalent command of qemu-io.
-func buildRunbookOpenCommand(t *testing.T, attachAddress string) string {
+// buildManualOpenCommand converts the manual's -drive argument to the equivalent command of qemu-io.
+func buildManualOpenCommand(t *testing.T, attachAddress string) string {
 	t.Helper()
 	var drive, uri string
-	for _, command := range loadManualPage(t, filepath.Join(manualRoot, "docs", "runbook.md")).excluded {
+	for _, command := range loadManualPage(t, filepath.Join(manualRoot, "docs", "how-to", "attach.md")).excluded {
 		if _, argument, isFound := strings.Cut(command.text, " -drive "); isFound {
 			drive = argument
 			break
@@ -87,7 +87,7 @@ func buildRunbookOpenCommand(t *testing.T, attachAddress string) string {
 		}
 	}
 	if !strings.Contains(uri, attachAddress) {
-		t.Fatalf("the runbook's -drive argument is %q, expected a file at 127.0.0.1:10809", drive)
+		t.Fatalf("the manual's -drive argument is %q, expected a file at 127.0.0.1:10809", drive)
 	}
 	return fmt.Sprintf("open -o %s %s", strings.Join(options, ","), uri)
 }
@@ -105,7 +105,7 @@ func TestManualQemuOptionsSurviveRestartOfAttach(t *testing.T) {
 	attach := startAttach()
 	qemu := startInteractiveProgram(t, "qemu-io")
 	qemu.readThrough(qemuIOPrompt)
-	qemu.runQemuIOCommand(buildRunbookOpenCommand(t, address))
+	qemu.runQemuIOCommand(buildManualOpenCommand(t, address))
 	qemu.runQemuIOCommand("write -q -P 9 0 8k")
 
 	for index, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {

@@ -13,7 +13,7 @@ import (
 	"github.com/epochvol/epochvol/internal/store"
 )
 
-// minPairBytesPerSecond is the least bandwidth at which docs/guarantees.md promises the loss window.
+// minPairBytesPerSecond is the least bandwidth at which docs/reference/guarantees.md promises the loss window.
 const minPairBytesPerSecond = 500_000
 
 // startWriter overwrites the whole volume once in each interval, or after each reply if that takes longer, for duration.

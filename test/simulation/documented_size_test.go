@@ -13,7 +13,7 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// Scenarios in which east is lost, and each region has the capacity that docs/fleet.md requires.
+// Scenarios in which east is lost, and each region has the capacity that docs/how-to/size.md requires.
 
 const (
 	// The simulated stores have small segments, so that 76% of their capacity is usable instead of 85%.

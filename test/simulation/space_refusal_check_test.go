@@ -12,7 +12,7 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// ENOSPC needs a full node and a request that needs space (docs/nbd.md, "Writes that need space").
+// ENOSPC needs a full node and a request that needs space (docs/reference/nbd.md, "Writes that need space").
 // An owner decides on its followers' last reports, so each condition still counts lossWindow later.
 
 // minRefusalPercent is the documented fill from which a node can cause ENOSPC. It is not the

@@ -14,7 +14,7 @@ import (
 const (
 	// maxRecoveryTime is the promised bound for a protected volume.
 	maxRecoveryTime = 2 * time.Minute
-	// minLinkBytesPerSecond is what docs/guarantees.md requires of each pair of nodes.
+	// minLinkBytesPerSecond is what docs/reference/guarantees.md requires of each pair of nodes.
 	minLinkBytesPerSecond = 500_000
 )
 

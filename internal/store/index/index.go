@@ -1,5 +1,5 @@
 // Package index maps the blocks of each volume to their versions in the log. It needs less than one
-// byte of memory for each block. docs/store.md describes the design.
+// byte of memory for each block. ../doc.go describes the design.
 //
 // A volume has one buffered tree (B-epsilon tree), which is copy-on-write on disk. Leaves are
 // immutable encoded pages. Inner nodes are loaded on first use, and stay in memory if they fit. Each
