@@ -119,15 +119,22 @@ func (r *SnapshotReader) ReadAt(data []byte, offset int64) (byteCount int, err e
 // VisitChanges calls visit, in ascending order, with each range of bytes that may differ from the
 // base. Ranges can be adjacent. It stops at the first error, and returns it.
 func (r *SnapshotReader) VisitChanges(ctx context.Context, visit func(offset, length int64) error) error {
-	for offset := int64(0); offset < r.GetSize(); {
-		length := min(r.GetSize()-offset, maxStatusBytes)
+	return r.VisitChangesInRange(ctx, 0, r.GetSize(), visit)
+}
+
+// VisitChangesInRange is VisitChanges for the bytes from startOffset to endOffset.
+func (r *SnapshotReader) VisitChangesInRange(
+	ctx context.Context, startOffset, endOffset int64, visit func(offset, length int64) error,
+) error {
+	for offset := startOffset; offset < endOffset; {
+		length := min(endOffset-offset, maxStatusBytes)
 		request := Request{Command: CommandBlockStatus, Offset: uint64(offset), Length: uint32(length)}
 		if err := r.executeRequest(ctx, &request); err != nil {
 			return fmt.Errorf("get block status: offset=%d: %w", offset, err)
 		}
 		for _, extent := range request.Extents {
 			if extent.IsDirty || !r.hasBase && !extent.IsZero {
-				if err := visit(offset, int64(extent.LengthBytes)); err != nil {
+				if err := visit(offset, min(int64(extent.LengthBytes), endOffset-offset)); err != nil {
 					return err
 				}
 			}

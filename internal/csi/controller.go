@@ -242,7 +242,7 @@ func (c *Controller) DeleteVolume(
 	}
 	expendable := &epochvolv1.SnapshotIds{}
 	for _, snapshot := range listing.GetSnapshots() {
-		if !isForOtherVolume(snapshot) {
+		if !isForOtherVolume(snapshot) && snapshot.BackupDestination == "" {
 			return nil, status.Errorf(codes.FailedPrecondition,
 				"volume %s is kept until its snapshots are deleted, including %s", volume.Name, snapshot.Name)
 		}

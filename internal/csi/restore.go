@@ -61,28 +61,13 @@ func (c *Controller) restoreVolume(ctx context.Context, volume *epochvolv1.Volum
 	if err != nil {
 		return err
 	}
-	// This fences an earlier controller's copy. The cluster refuses it once the restore is complete.
-	target, err := c.cluster.AttachDevice(ctx, volume.Name,
-		client.AttachOptions{Host: restoreHostName, VolumeID: volume.Id, IsRestore: true, IsTakeover: true})
+	completion, err := c.cluster.FillRestoringVolume(ctx, volume, restoreHostName, func(target *client.Device) error {
+		return c.copySnapshot(ctx, source, target)
+	})
 	if err != nil {
 		return err
 	}
-	copyErr := c.copySnapshot(ctx, source, target)
-	request := &epochvolv1.UpdateVolumeRequest{
-		Name: formatTarget(volume.Name),
-		RestoreCompletion: &epochvolv1.RestoreCompletion{
-			VolumeId: volume.Id, Generation: target.GetGeneration(), LastSequence: target.GetNewestWrite().Sequence,
-		},
-	}
-	if err := errors.Join(copyErr, target.Close()); err != nil {
-		return err
-	}
-	for {
-		_, err := c.cluster.UpdateVolume(ctx, request)
-		if connect.CodeOf(err) != connect.CodeUnavailable || !clock.SleepFor(ctx, retryInterval) {
-			return err
-		}
-	}
+	return c.cluster.CompleteRestore(ctx, completion)
 }
 
 // deleteIfAbandoned deletes a volume whose restore is incomplete and whose snapshot no longer exists.
@@ -124,15 +109,11 @@ func (c *Controller) DeleteAbandonedRestores(ctx context.Context, logger *slog.L
 }
 
 func (c *Controller) copySnapshot(ctx context.Context, source *epochvolv1.Snapshot, target *client.Device) error {
-	reader, err := c.cluster.OpenSnapshot(ctx, source.Volume, source.Name, "")
+	reader, err := c.cluster.OpenListedSnapshot(ctx, source, nil)
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
-	// The reader has opened a name. That was the name of source throughout only if source still exists.
-	if _, err := c.getSourceSnapshot(ctx, formatSnapshotHandle(source)); err != nil {
-		return err
-	}
 	copies, ctx := errgroup.WithContext(ctx)
 	copies.SetLimit(maxCopyChunkCount / 2) // One stalled restore does not stop the others.
 	err = reader.VisitChanges(ctx, func(start, length int64) error {

@@ -4155,9 +4155,11 @@ type Snapshot struct {
 	// The owner's copy has not been compared with that of the former owner, and may differ from it.
 	IsUncompared bool `protobuf:"varint,12,opt,name=is_uncompared,json=isUncompared,proto3" json:"is_uncompared,omitempty"`
 	// An export name without the ID is refused. It is false only for a snapshot of an earlier release.
-	RequiresId    bool `protobuf:"varint,10,opt,name=requires_id,json=requiresId,proto3" json:"requires_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequiresId bool `protobuf:"varint,10,opt,name=requires_id,json=requiresId,proto3" json:"requires_id,omitempty"`
+	// CreateBackupSnapshotRequest.destination, or empty for a snapshot of CreateSnapshot.
+	BackupDestination string `protobuf:"bytes,13,opt,name=backup_destination,json=backupDestination,proto3" json:"backup_destination,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -4272,6 +4274,13 @@ func (x *Snapshot) GetRequiresId() bool {
 		return x.RequiresId
 	}
 	return false
+}
+
+func (x *Snapshot) GetBackupDestination() string {
+	if x != nil {
+		return x.BackupDestination
+	}
+	return ""
 }
 
 // A snapshot covers every volume of a group. `target` names a volume or a group.
@@ -4587,6 +4596,281 @@ func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
 	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
+type ClaimBackupRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A volume or a group. It is ignored if group_id is set.
+	Target string `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	// ClaimBackupResponse.group_id, after the first call.
+	GroupId uint64 `protobuf:"fixed64,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// 1 to 16 lowercase hexadecimal digits by which the caller recognizes where it stores the backups.
+	Destination string `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
+	// A random value that the caller keeps for one backup.
+	ClaimId       uint64 `protobuf:"fixed64,4,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
+	IsRelease     bool   `protobuf:"varint,5,opt,name=is_release,json=isRelease,proto3" json:"is_release,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimBackupRequest) Reset() {
+	*x = ClaimBackupRequest{}
+	mi := &file_epochvol_v1_admin_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimBackupRequest) ProtoMessage() {}
+
+func (x *ClaimBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_epochvol_v1_admin_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimBackupRequest.ProtoReflect.Descriptor instead.
+func (*ClaimBackupRequest) Descriptor() ([]byte, []int) {
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *ClaimBackupRequest) GetTarget() string {
+	if x != nil {
+		return x.Target
+	}
+	return ""
+}
+
+func (x *ClaimBackupRequest) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *ClaimBackupRequest) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *ClaimBackupRequest) GetClaimId() uint64 {
+	if x != nil {
+		return x.ClaimId
+	}
+	return 0
+}
+
+func (x *ClaimBackupRequest) GetIsRelease() bool {
+	if x != nil {
+		return x.IsRelease
+	}
+	return false
+}
+
+type ClaimBackupResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False while another claim_id has the claim.
+	IsGranted bool   `protobuf:"varint,1,opt,name=is_granted,json=isGranted,proto3" json:"is_granted,omitempty"`
+	ClusterId string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	GroupId   uint64 `protobuf:"fixed64,3,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// The group's volumes, and its backup snapshots for all destinations, oldest first. Both omit
+	// those that are being deleted.
+	Volumes   []*Volume   `protobuf:"bytes,4,rep,name=volumes,proto3" json:"volumes,omitempty"`
+	Snapshots []*Snapshot `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	// Absent unless the group's tenant was created. It has only the name, the quota and the limits.
+	Tenant        *Tenant `protobuf:"bytes,6,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimBackupResponse) Reset() {
+	*x = ClaimBackupResponse{}
+	mi := &file_epochvol_v1_admin_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimBackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimBackupResponse) ProtoMessage() {}
+
+func (x *ClaimBackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_epochvol_v1_admin_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimBackupResponse.ProtoReflect.Descriptor instead.
+func (*ClaimBackupResponse) Descriptor() ([]byte, []int) {
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *ClaimBackupResponse) GetIsGranted() bool {
+	if x != nil {
+		return x.IsGranted
+	}
+	return false
+}
+
+func (x *ClaimBackupResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *ClaimBackupResponse) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *ClaimBackupResponse) GetVolumes() []*Volume {
+	if x != nil {
+		return x.Volumes
+	}
+	return nil
+}
+
+func (x *ClaimBackupResponse) GetSnapshots() []*Snapshot {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *ClaimBackupResponse) GetTenant() *Tenant {
+	if x != nil {
+		return x.Tenant
+	}
+	return nil
+}
+
+type CreateBackupSnapshotRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A random value that the caller keeps across retries of one request.
+	RequestId uint64 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// As in ClaimBackupRequest.
+	GroupId       uint64 `protobuf:"fixed64,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Destination   string `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateBackupSnapshotRequest) Reset() {
+	*x = CreateBackupSnapshotRequest{}
+	mi := &file_epochvol_v1_admin_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateBackupSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateBackupSnapshotRequest) ProtoMessage() {}
+
+func (x *CreateBackupSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_epochvol_v1_admin_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateBackupSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*CreateBackupSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *CreateBackupSnapshotRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *CreateBackupSnapshotRequest) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *CreateBackupSnapshotRequest) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+type CreateBackupSnapshotResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Snapshot.id.
+	Id            uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateBackupSnapshotResponse) Reset() {
+	*x = CreateBackupSnapshotResponse{}
+	mi := &file_epochvol_v1_admin_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateBackupSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateBackupSnapshotResponse) ProtoMessage() {}
+
+func (x *CreateBackupSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_epochvol_v1_admin_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateBackupSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*CreateBackupSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *CreateBackupSnapshotResponse) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 type UpdateDrillRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A volume or a group.
@@ -4605,7 +4889,7 @@ type UpdateDrillRequest struct {
 
 func (x *UpdateDrillRequest) Reset() {
 	*x = UpdateDrillRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[51]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4617,7 +4901,7 @@ func (x *UpdateDrillRequest) String() string {
 func (*UpdateDrillRequest) ProtoMessage() {}
 
 func (x *UpdateDrillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[51]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4630,7 +4914,7 @@ func (x *UpdateDrillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateDrillRequest.ProtoReflect.Descriptor instead.
 func (*UpdateDrillRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *UpdateDrillRequest) GetTarget() string {
@@ -4687,7 +4971,7 @@ type UpdateDrillResponse struct {
 
 func (x *UpdateDrillResponse) Reset() {
 	*x = UpdateDrillResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[52]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4699,7 +4983,7 @@ func (x *UpdateDrillResponse) String() string {
 func (*UpdateDrillResponse) ProtoMessage() {}
 
 func (x *UpdateDrillResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[52]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4712,7 +4996,7 @@ func (x *UpdateDrillResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateDrillResponse.ProtoReflect.Descriptor instead.
 func (*UpdateDrillResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *UpdateDrillResponse) GetUris() map[string]string {
@@ -4788,7 +5072,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[53]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4800,7 +5084,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[53]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4813,7 +5097,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *AddNodeRequest) GetName() string {
@@ -4873,7 +5157,7 @@ type AddNodeResponse struct {
 
 func (x *AddNodeResponse) Reset() {
 	*x = AddNodeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[54]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4885,7 +5169,7 @@ func (x *AddNodeResponse) String() string {
 func (*AddNodeResponse) ProtoMessage() {}
 
 func (x *AddNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[54]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4898,7 +5182,7 @@ func (x *AddNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeResponse.ProtoReflect.Descriptor instead.
 func (*AddNodeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 type DrainNodeRequest struct {
@@ -4917,7 +5201,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[55]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4929,7 +5213,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[55]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4942,7 +5226,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -4988,7 +5272,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[56]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5000,7 +5284,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[56]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5013,7 +5297,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 type RemoveNodeRequest struct {
@@ -5029,7 +5313,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[57]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5041,7 +5325,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[57]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5054,7 +5338,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -5086,7 +5370,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[58]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5098,7 +5382,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[58]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5111,7 +5395,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 type RebuildQuorumRequest struct {
@@ -5126,7 +5410,7 @@ type RebuildQuorumRequest struct {
 
 func (x *RebuildQuorumRequest) Reset() {
 	*x = RebuildQuorumRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[59]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5138,7 +5422,7 @@ func (x *RebuildQuorumRequest) String() string {
 func (*RebuildQuorumRequest) ProtoMessage() {}
 
 func (x *RebuildQuorumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[59]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5151,7 +5435,7 @@ func (x *RebuildQuorumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildQuorumRequest.ProtoReflect.Descriptor instead.
 func (*RebuildQuorumRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *RebuildQuorumRequest) GetRequestId() uint64 {
@@ -5179,7 +5463,7 @@ type RebuildQuorumResponse struct {
 
 func (x *RebuildQuorumResponse) Reset() {
 	*x = RebuildQuorumResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[60]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5191,7 +5475,7 @@ func (x *RebuildQuorumResponse) String() string {
 func (*RebuildQuorumResponse) ProtoMessage() {}
 
 func (x *RebuildQuorumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[60]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5204,7 +5488,7 @@ func (x *RebuildQuorumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildQuorumResponse.ProtoReflect.Descriptor instead.
 func (*RebuildQuorumResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RebuildQuorumResponse) GetVolumeCount() uint32 {
@@ -5255,7 +5539,7 @@ type UpdateVolumeRequest struct {
 
 func (x *UpdateVolumeRequest) Reset() {
 	*x = UpdateVolumeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[61]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5267,7 +5551,7 @@ func (x *UpdateVolumeRequest) String() string {
 func (*UpdateVolumeRequest) ProtoMessage() {}
 
 func (x *UpdateVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[61]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5280,7 +5564,7 @@ func (x *UpdateVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateVolumeRequest.ProtoReflect.Descriptor instead.
 func (*UpdateVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *UpdateVolumeRequest) GetRequestId() uint64 {
@@ -5395,7 +5679,7 @@ type RestoreCompletion struct {
 
 func (x *RestoreCompletion) Reset() {
 	*x = RestoreCompletion{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[62]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5407,7 +5691,7 @@ func (x *RestoreCompletion) String() string {
 func (*RestoreCompletion) ProtoMessage() {}
 
 func (x *RestoreCompletion) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[62]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5420,7 +5704,7 @@ func (x *RestoreCompletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreCompletion.ProtoReflect.Descriptor instead.
 func (*RestoreCompletion) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RestoreCompletion) GetVolumeId() string {
@@ -5455,7 +5739,7 @@ type UpdateVolumeResponse struct {
 
 func (x *UpdateVolumeResponse) Reset() {
 	*x = UpdateVolumeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[63]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5467,7 +5751,7 @@ func (x *UpdateVolumeResponse) String() string {
 func (*UpdateVolumeResponse) ProtoMessage() {}
 
 func (x *UpdateVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[63]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5480,7 +5764,7 @@ func (x *UpdateVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateVolumeResponse.ProtoReflect.Descriptor instead.
 func (*UpdateVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *UpdateVolumeResponse) GetWarnings() []string {
@@ -5519,7 +5803,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[64]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5531,7 +5815,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[64]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5544,7 +5828,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{64}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Tenant) GetName() string {
@@ -5626,7 +5910,7 @@ type CreateTenantRequest struct {
 
 func (x *CreateTenantRequest) Reset() {
 	*x = CreateTenantRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[65]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5638,7 +5922,7 @@ func (x *CreateTenantRequest) String() string {
 func (*CreateTenantRequest) ProtoMessage() {}
 
 func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[65]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5651,7 +5935,7 @@ func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantRequest.ProtoReflect.Descriptor instead.
 func (*CreateTenantRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{65}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *CreateTenantRequest) GetRequestId() uint64 {
@@ -5698,7 +5982,7 @@ type CreateTenantResponse struct {
 
 func (x *CreateTenantResponse) Reset() {
 	*x = CreateTenantResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[66]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5710,7 +5994,7 @@ func (x *CreateTenantResponse) String() string {
 func (*CreateTenantResponse) ProtoMessage() {}
 
 func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[66]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5723,7 +6007,7 @@ func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantResponse.ProtoReflect.Descriptor instead.
 func (*CreateTenantResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{66}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *CreateTenantResponse) GetWarnings() []string {
@@ -5741,7 +6025,7 @@ type ListTenantsRequest struct {
 
 func (x *ListTenantsRequest) Reset() {
 	*x = ListTenantsRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[67]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5753,7 +6037,7 @@ func (x *ListTenantsRequest) String() string {
 func (*ListTenantsRequest) ProtoMessage() {}
 
 func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[67]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5766,7 +6050,7 @@ func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsRequest.ProtoReflect.Descriptor instead.
 func (*ListTenantsRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{67}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{71}
 }
 
 type ListTenantsResponse struct {
@@ -5778,7 +6062,7 @@ type ListTenantsResponse struct {
 
 func (x *ListTenantsResponse) Reset() {
 	*x = ListTenantsResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[68]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5790,7 +6074,7 @@ func (x *ListTenantsResponse) String() string {
 func (*ListTenantsResponse) ProtoMessage() {}
 
 func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[68]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5803,7 +6087,7 @@ func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsResponse.ProtoReflect.Descriptor instead.
 func (*ListTenantsResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{68}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ListTenantsResponse) GetTenants() []*Tenant {
@@ -5828,7 +6112,7 @@ type UpdateTenantRequest struct {
 
 func (x *UpdateTenantRequest) Reset() {
 	*x = UpdateTenantRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[69]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5840,7 +6124,7 @@ func (x *UpdateTenantRequest) String() string {
 func (*UpdateTenantRequest) ProtoMessage() {}
 
 func (x *UpdateTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[69]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5853,7 +6137,7 @@ func (x *UpdateTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateTenantRequest.ProtoReflect.Descriptor instead.
 func (*UpdateTenantRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{69}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *UpdateTenantRequest) GetRequestId() uint64 {
@@ -5900,7 +6184,7 @@ type UpdateTenantResponse struct {
 
 func (x *UpdateTenantResponse) Reset() {
 	*x = UpdateTenantResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[70]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5912,7 +6196,7 @@ func (x *UpdateTenantResponse) String() string {
 func (*UpdateTenantResponse) ProtoMessage() {}
 
 func (x *UpdateTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[70]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5925,7 +6209,7 @@ func (x *UpdateTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateTenantResponse.ProtoReflect.Descriptor instead.
 func (*UpdateTenantResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{70}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *UpdateTenantResponse) GetWarnings() []string {
@@ -5946,7 +6230,7 @@ type DeleteTenantRequest struct {
 
 func (x *DeleteTenantRequest) Reset() {
 	*x = DeleteTenantRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[71]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5958,7 +6242,7 @@ func (x *DeleteTenantRequest) String() string {
 func (*DeleteTenantRequest) ProtoMessage() {}
 
 func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[71]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5971,7 +6255,7 @@ func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenantRequest.ProtoReflect.Descriptor instead.
 func (*DeleteTenantRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{71}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *DeleteTenantRequest) GetRequestId() uint64 {
@@ -5996,7 +6280,7 @@ type DeleteTenantResponse struct {
 
 func (x *DeleteTenantResponse) Reset() {
 	*x = DeleteTenantResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[72]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6008,7 +6292,7 @@ func (x *DeleteTenantResponse) String() string {
 func (*DeleteTenantResponse) ProtoMessage() {}
 
 func (x *DeleteTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[72]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6021,7 +6305,7 @@ func (x *DeleteTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenantResponse.ProtoReflect.Descriptor instead.
 func (*DeleteTenantResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{72}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{76}
 }
 
 var File_epochvol_v1_admin_proto protoreflect.FileDescriptor
@@ -6442,7 +6726,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12.\n" +
 	"\x13requests_per_second\x18\x03 \x01(\x01R\x11requestsPerSecond\x12(\n" +
 	"\x10bytes_per_second\x18\x04 \x01(\x01R\x0ebytesPerSecond\x120\n" +
-	"\x14mean_latency_seconds\x18\x05 \x01(\x01R\x12meanLatencySeconds\"\xe8\x02\n" +
+	"\x14mean_latency_seconds\x18\x05 \x01(\x01R\x12meanLatencySeconds\"\x97\x03\n" +
 	"\bSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\tR\x06volume\x12\x14\n" +
@@ -6460,7 +6744,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\ris_uncompared\x18\f \x01(\bR\fisUncompared\x12\x1f\n" +
 	"\vrequires_id\x18\n" +
 	" \x01(\bR\n" +
-	"requiresId\"\x7f\n" +
+	"requiresId\x12-\n" +
+	"\x12backup_destination\x18\r \x01(\tR\x11backupDestination\"\x7f\n" +
 	"\x15CreateSnapshotRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x16\n" +
@@ -6479,7 +6764,30 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x04 \x01(\x04R\trequestId\"\x18\n" +
-	"\x16DeleteSnapshotResponse\"\xa5\x01\n" +
+	"\x16DeleteSnapshotResponse\"\xa3\x01\n" +
+	"\x12ClaimBackupRequest\x12\x16\n" +
+	"\x06target\x18\x01 \x01(\tR\x06target\x12\x19\n" +
+	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12 \n" +
+	"\vdestination\x18\x03 \x01(\tR\vdestination\x12\x19\n" +
+	"\bclaim_id\x18\x04 \x01(\x06R\aclaimId\x12\x1d\n" +
+	"\n" +
+	"is_release\x18\x05 \x01(\bR\tisRelease\"\xff\x01\n" +
+	"\x13ClaimBackupResponse\x12\x1d\n" +
+	"\n" +
+	"is_granted\x18\x01 \x01(\bR\tisGranted\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x19\n" +
+	"\bgroup_id\x18\x03 \x01(\x06R\agroupId\x12-\n" +
+	"\avolumes\x18\x04 \x03(\v2\x13.epochvol.v1.VolumeR\avolumes\x123\n" +
+	"\tsnapshots\x18\x05 \x03(\v2\x15.epochvol.v1.SnapshotR\tsnapshots\x12+\n" +
+	"\x06tenant\x18\x06 \x01(\v2\x13.epochvol.v1.TenantR\x06tenant\"y\n" +
+	"\x1bCreateBackupSnapshotRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x19\n" +
+	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12 \n" +
+	"\vdestination\x18\x03 \x01(\tR\vdestination\".\n" +
+	"\x1cCreateBackupSnapshotResponse\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\xa5\x01\n" +
 	"\x12UpdateDrillRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x19\n" +
 	"\bdrill_id\x18\x02 \x01(\x04R\adrillId\x12)\n" +
@@ -6608,7 +6916,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x16\n" +
-	"\x14DeleteTenantResponse2\xfc\x12\n" +
+	"\x14DeleteTenantResponse2\xbb\x14\n" +
 	"\fAdminService\x12V\n" +
 	"\rCreateVolumes\x12!.epochvol.v1.CreateVolumesRequest\x1a\".epochvol.v1.CreateVolumesResponse\x12U\n" +
 	"\vListVolumes\x12\x1f.epochvol.v1.ListVolumesRequest\x1a .epochvol.v1.ListVolumesResponse\"\x03\x90\x02\x01\x12V\n" +
@@ -6630,6 +6938,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x0eCreateSnapshot\x12\".epochvol.v1.CreateSnapshotRequest\x1a#.epochvol.v1.CreateSnapshotResponse\x12V\n" +
 	"\rListSnapshots\x12!.epochvol.v1.ListSnapshotsRequest\x1a\".epochvol.v1.ListSnapshotsResponse\x12Y\n" +
 	"\x0eDeleteSnapshot\x12\".epochvol.v1.DeleteSnapshotRequest\x1a#.epochvol.v1.DeleteSnapshotResponse\x12P\n" +
+	"\vClaimBackup\x12\x1f.epochvol.v1.ClaimBackupRequest\x1a .epochvol.v1.ClaimBackupResponse\x12k\n" +
+	"\x14CreateBackupSnapshot\x12(.epochvol.v1.CreateBackupSnapshotRequest\x1a).epochvol.v1.CreateBackupSnapshotResponse\x12P\n" +
 	"\vUpdateDrill\x12\x1f.epochvol.v1.UpdateDrillRequest\x1a .epochvol.v1.UpdateDrillResponse\x12S\n" +
 	"\fCreateTenant\x12 .epochvol.v1.CreateTenantRequest\x1a!.epochvol.v1.CreateTenantResponse\x12P\n" +
 	"\vListTenants\x12\x1f.epochvol.v1.ListTenantsRequest\x1a .epochvol.v1.ListTenantsResponse\x12S\n" +
@@ -6653,93 +6963,97 @@ func file_epochvol_v1_admin_proto_rawDescGZIP() []byte {
 	return file_epochvol_v1_admin_proto_rawDescData
 }
 
-var file_epochvol_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
+var file_epochvol_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 82)
 var file_epochvol_v1_admin_proto_goTypes = []any{
-	(*Volume)(nil),                    // 0: epochvol.v1.Volume
-	(*Attachment)(nil),                // 1: epochvol.v1.Attachment
-	(*AttachmentChange)(nil),          // 2: epochvol.v1.AttachmentChange
-	(*AttachmentResult)(nil),          // 3: epochvol.v1.AttachmentResult
-	(*UpdateAttachmentsRequest)(nil),  // 4: epochvol.v1.UpdateAttachmentsRequest
-	(*UpdateAttachmentsResponse)(nil), // 5: epochvol.v1.UpdateAttachmentsResponse
-	(*Fork)(nil),                      // 6: epochvol.v1.Fork
-	(*Backfill)(nil),                  // 7: epochvol.v1.Backfill
-	(*CreateVolumesRequest)(nil),      // 8: epochvol.v1.CreateVolumesRequest
-	(*Clone)(nil),                     // 9: epochvol.v1.Clone
-	(*Restore)(nil),                   // 10: epochvol.v1.Restore
-	(*CreateVolumesResponse)(nil),     // 11: epochvol.v1.CreateVolumesResponse
-	(*ListVolumesRequest)(nil),        // 12: epochvol.v1.ListVolumesRequest
-	(*ListVolumesResponse)(nil),       // 13: epochvol.v1.ListVolumesResponse
-	(*DeleteVolumesRequest)(nil),      // 14: epochvol.v1.DeleteVolumesRequest
-	(*SnapshotIds)(nil),               // 15: epochvol.v1.SnapshotIds
-	(*DeleteVolumesResponse)(nil),     // 16: epochvol.v1.DeleteVolumesResponse
-	(*ResizeVolumeRequest)(nil),       // 17: epochvol.v1.ResizeVolumeRequest
-	(*ResizeVolumeResponse)(nil),      // 18: epochvol.v1.ResizeVolumeResponse
-	(*VerifyVolumeRequest)(nil),       // 19: epochvol.v1.VerifyVolumeRequest
-	(*VerifyVolumeResponse)(nil),      // 20: epochvol.v1.VerifyVolumeResponse
-	(*CopyDifference)(nil),            // 21: epochvol.v1.CopyDifference
-	(*MoveVolumesRequest)(nil),        // 22: epochvol.v1.MoveVolumesRequest
-	(*TenantFailback)(nil),            // 23: epochvol.v1.TenantFailback
-	(*MoveVolumesResponse)(nil),       // 24: epochvol.v1.MoveVolumesResponse
-	(*PromoteVolumeRequest)(nil),      // 25: epochvol.v1.PromoteVolumeRequest
-	(*PromoteVolumeResponse)(nil),     // 26: epochvol.v1.PromoteVolumeResponse
-	(*PromotionOutcome)(nil),          // 27: epochvol.v1.PromotionOutcome
-	(*Failover)(nil),                  // 28: epochvol.v1.Failover
-	(*ListFailoversRequest)(nil),      // 29: epochvol.v1.ListFailoversRequest
-	(*ListFailoversResponse)(nil),     // 30: epochvol.v1.ListFailoversResponse
-	(*LostWrite)(nil),                 // 31: epochvol.v1.LostWrite
-	(*ListLostWritesRequest)(nil),     // 32: epochvol.v1.ListLostWritesRequest
-	(*ListLostWritesResponse)(nil),    // 33: epochvol.v1.ListLostWritesResponse
-	(*AddLostWritesRequest)(nil),      // 34: epochvol.v1.AddLostWritesRequest
-	(*AddLostWritesResponse)(nil),     // 35: epochvol.v1.AddLostWritesResponse
-	(*Region)(nil),                    // 36: epochvol.v1.Region
-	(*Node)(nil),                      // 37: epochvol.v1.Node
-	(*Link)(nil),                      // 38: epochvol.v1.Link
-	(*GetStatusRequest)(nil),          // 39: epochvol.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 40: epochvol.v1.GetStatusResponse
-	(*Controller)(nil),                // 41: epochvol.v1.Controller
-	(*LagBreach)(nil),                 // 42: epochvol.v1.LagBreach
-	(*VolumeActivity)(nil),            // 43: epochvol.v1.VolumeActivity
-	(*Snapshot)(nil),                  // 44: epochvol.v1.Snapshot
-	(*CreateSnapshotRequest)(nil),     // 45: epochvol.v1.CreateSnapshotRequest
-	(*CreateSnapshotResponse)(nil),    // 46: epochvol.v1.CreateSnapshotResponse
-	(*ListSnapshotsRequest)(nil),      // 47: epochvol.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),     // 48: epochvol.v1.ListSnapshotsResponse
-	(*DeleteSnapshotRequest)(nil),     // 49: epochvol.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),    // 50: epochvol.v1.DeleteSnapshotResponse
-	(*UpdateDrillRequest)(nil),        // 51: epochvol.v1.UpdateDrillRequest
-	(*UpdateDrillResponse)(nil),       // 52: epochvol.v1.UpdateDrillResponse
-	(*AddNodeRequest)(nil),            // 53: epochvol.v1.AddNodeRequest
-	(*AddNodeResponse)(nil),           // 54: epochvol.v1.AddNodeResponse
-	(*DrainNodeRequest)(nil),          // 55: epochvol.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),         // 56: epochvol.v1.DrainNodeResponse
-	(*RemoveNodeRequest)(nil),         // 57: epochvol.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),        // 58: epochvol.v1.RemoveNodeResponse
-	(*RebuildQuorumRequest)(nil),      // 59: epochvol.v1.RebuildQuorumRequest
-	(*RebuildQuorumResponse)(nil),     // 60: epochvol.v1.RebuildQuorumResponse
-	(*UpdateVolumeRequest)(nil),       // 61: epochvol.v1.UpdateVolumeRequest
-	(*RestoreCompletion)(nil),         // 62: epochvol.v1.RestoreCompletion
-	(*UpdateVolumeResponse)(nil),      // 63: epochvol.v1.UpdateVolumeResponse
-	(*Tenant)(nil),                    // 64: epochvol.v1.Tenant
-	(*CreateTenantRequest)(nil),       // 65: epochvol.v1.CreateTenantRequest
-	(*CreateTenantResponse)(nil),      // 66: epochvol.v1.CreateTenantResponse
-	(*ListTenantsRequest)(nil),        // 67: epochvol.v1.ListTenantsRequest
-	(*ListTenantsResponse)(nil),       // 68: epochvol.v1.ListTenantsResponse
-	(*UpdateTenantRequest)(nil),       // 69: epochvol.v1.UpdateTenantRequest
-	(*UpdateTenantResponse)(nil),      // 70: epochvol.v1.UpdateTenantResponse
-	(*DeleteTenantRequest)(nil),       // 71: epochvol.v1.DeleteTenantRequest
-	(*DeleteTenantResponse)(nil),      // 72: epochvol.v1.DeleteTenantResponse
-	nil,                               // 73: epochvol.v1.Clone.SourceGenerationsEntry
-	nil,                               // 74: epochvol.v1.DeleteVolumesRequest.IdsEntry
-	nil,                               // 75: epochvol.v1.GetStatusResponse.ProtectionCountsEntry
-	nil,                               // 76: epochvol.v1.GetStatusResponse.FullCopyCountsEntry
-	nil,                               // 77: epochvol.v1.UpdateDrillResponse.UrisEntry
-	(*timestamppb.Timestamp)(nil),     // 78: google.protobuf.Timestamp
-	(*GetVolumeCountersRequest)(nil),  // 79: epochvol.v1.GetVolumeCountersRequest
-	(*ListEventsRequest)(nil),         // 80: epochvol.v1.ListEventsRequest
-	(*ListIncidentsRequest)(nil),      // 81: epochvol.v1.ListIncidentsRequest
-	(*VolumeCounters)(nil),            // 82: epochvol.v1.VolumeCounters
-	(*ListEventsResponse)(nil),        // 83: epochvol.v1.ListEventsResponse
-	(*ListIncidentsResponse)(nil),     // 84: epochvol.v1.ListIncidentsResponse
+	(*Volume)(nil),                       // 0: epochvol.v1.Volume
+	(*Attachment)(nil),                   // 1: epochvol.v1.Attachment
+	(*AttachmentChange)(nil),             // 2: epochvol.v1.AttachmentChange
+	(*AttachmentResult)(nil),             // 3: epochvol.v1.AttachmentResult
+	(*UpdateAttachmentsRequest)(nil),     // 4: epochvol.v1.UpdateAttachmentsRequest
+	(*UpdateAttachmentsResponse)(nil),    // 5: epochvol.v1.UpdateAttachmentsResponse
+	(*Fork)(nil),                         // 6: epochvol.v1.Fork
+	(*Backfill)(nil),                     // 7: epochvol.v1.Backfill
+	(*CreateVolumesRequest)(nil),         // 8: epochvol.v1.CreateVolumesRequest
+	(*Clone)(nil),                        // 9: epochvol.v1.Clone
+	(*Restore)(nil),                      // 10: epochvol.v1.Restore
+	(*CreateVolumesResponse)(nil),        // 11: epochvol.v1.CreateVolumesResponse
+	(*ListVolumesRequest)(nil),           // 12: epochvol.v1.ListVolumesRequest
+	(*ListVolumesResponse)(nil),          // 13: epochvol.v1.ListVolumesResponse
+	(*DeleteVolumesRequest)(nil),         // 14: epochvol.v1.DeleteVolumesRequest
+	(*SnapshotIds)(nil),                  // 15: epochvol.v1.SnapshotIds
+	(*DeleteVolumesResponse)(nil),        // 16: epochvol.v1.DeleteVolumesResponse
+	(*ResizeVolumeRequest)(nil),          // 17: epochvol.v1.ResizeVolumeRequest
+	(*ResizeVolumeResponse)(nil),         // 18: epochvol.v1.ResizeVolumeResponse
+	(*VerifyVolumeRequest)(nil),          // 19: epochvol.v1.VerifyVolumeRequest
+	(*VerifyVolumeResponse)(nil),         // 20: epochvol.v1.VerifyVolumeResponse
+	(*CopyDifference)(nil),               // 21: epochvol.v1.CopyDifference
+	(*MoveVolumesRequest)(nil),           // 22: epochvol.v1.MoveVolumesRequest
+	(*TenantFailback)(nil),               // 23: epochvol.v1.TenantFailback
+	(*MoveVolumesResponse)(nil),          // 24: epochvol.v1.MoveVolumesResponse
+	(*PromoteVolumeRequest)(nil),         // 25: epochvol.v1.PromoteVolumeRequest
+	(*PromoteVolumeResponse)(nil),        // 26: epochvol.v1.PromoteVolumeResponse
+	(*PromotionOutcome)(nil),             // 27: epochvol.v1.PromotionOutcome
+	(*Failover)(nil),                     // 28: epochvol.v1.Failover
+	(*ListFailoversRequest)(nil),         // 29: epochvol.v1.ListFailoversRequest
+	(*ListFailoversResponse)(nil),        // 30: epochvol.v1.ListFailoversResponse
+	(*LostWrite)(nil),                    // 31: epochvol.v1.LostWrite
+	(*ListLostWritesRequest)(nil),        // 32: epochvol.v1.ListLostWritesRequest
+	(*ListLostWritesResponse)(nil),       // 33: epochvol.v1.ListLostWritesResponse
+	(*AddLostWritesRequest)(nil),         // 34: epochvol.v1.AddLostWritesRequest
+	(*AddLostWritesResponse)(nil),        // 35: epochvol.v1.AddLostWritesResponse
+	(*Region)(nil),                       // 36: epochvol.v1.Region
+	(*Node)(nil),                         // 37: epochvol.v1.Node
+	(*Link)(nil),                         // 38: epochvol.v1.Link
+	(*GetStatusRequest)(nil),             // 39: epochvol.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),            // 40: epochvol.v1.GetStatusResponse
+	(*Controller)(nil),                   // 41: epochvol.v1.Controller
+	(*LagBreach)(nil),                    // 42: epochvol.v1.LagBreach
+	(*VolumeActivity)(nil),               // 43: epochvol.v1.VolumeActivity
+	(*Snapshot)(nil),                     // 44: epochvol.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),        // 45: epochvol.v1.CreateSnapshotRequest
+	(*CreateSnapshotResponse)(nil),       // 46: epochvol.v1.CreateSnapshotResponse
+	(*ListSnapshotsRequest)(nil),         // 47: epochvol.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),        // 48: epochvol.v1.ListSnapshotsResponse
+	(*DeleteSnapshotRequest)(nil),        // 49: epochvol.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),       // 50: epochvol.v1.DeleteSnapshotResponse
+	(*ClaimBackupRequest)(nil),           // 51: epochvol.v1.ClaimBackupRequest
+	(*ClaimBackupResponse)(nil),          // 52: epochvol.v1.ClaimBackupResponse
+	(*CreateBackupSnapshotRequest)(nil),  // 53: epochvol.v1.CreateBackupSnapshotRequest
+	(*CreateBackupSnapshotResponse)(nil), // 54: epochvol.v1.CreateBackupSnapshotResponse
+	(*UpdateDrillRequest)(nil),           // 55: epochvol.v1.UpdateDrillRequest
+	(*UpdateDrillResponse)(nil),          // 56: epochvol.v1.UpdateDrillResponse
+	(*AddNodeRequest)(nil),               // 57: epochvol.v1.AddNodeRequest
+	(*AddNodeResponse)(nil),              // 58: epochvol.v1.AddNodeResponse
+	(*DrainNodeRequest)(nil),             // 59: epochvol.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),            // 60: epochvol.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),            // 61: epochvol.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),           // 62: epochvol.v1.RemoveNodeResponse
+	(*RebuildQuorumRequest)(nil),         // 63: epochvol.v1.RebuildQuorumRequest
+	(*RebuildQuorumResponse)(nil),        // 64: epochvol.v1.RebuildQuorumResponse
+	(*UpdateVolumeRequest)(nil),          // 65: epochvol.v1.UpdateVolumeRequest
+	(*RestoreCompletion)(nil),            // 66: epochvol.v1.RestoreCompletion
+	(*UpdateVolumeResponse)(nil),         // 67: epochvol.v1.UpdateVolumeResponse
+	(*Tenant)(nil),                       // 68: epochvol.v1.Tenant
+	(*CreateTenantRequest)(nil),          // 69: epochvol.v1.CreateTenantRequest
+	(*CreateTenantResponse)(nil),         // 70: epochvol.v1.CreateTenantResponse
+	(*ListTenantsRequest)(nil),           // 71: epochvol.v1.ListTenantsRequest
+	(*ListTenantsResponse)(nil),          // 72: epochvol.v1.ListTenantsResponse
+	(*UpdateTenantRequest)(nil),          // 73: epochvol.v1.UpdateTenantRequest
+	(*UpdateTenantResponse)(nil),         // 74: epochvol.v1.UpdateTenantResponse
+	(*DeleteTenantRequest)(nil),          // 75: epochvol.v1.DeleteTenantRequest
+	(*DeleteTenantResponse)(nil),         // 76: epochvol.v1.DeleteTenantResponse
+	nil,                                  // 77: epochvol.v1.Clone.SourceGenerationsEntry
+	nil,                                  // 78: epochvol.v1.DeleteVolumesRequest.IdsEntry
+	nil,                                  // 79: epochvol.v1.GetStatusResponse.ProtectionCountsEntry
+	nil,                                  // 80: epochvol.v1.GetStatusResponse.FullCopyCountsEntry
+	nil,                                  // 81: epochvol.v1.UpdateDrillResponse.UrisEntry
+	(*timestamppb.Timestamp)(nil),        // 82: google.protobuf.Timestamp
+	(*GetVolumeCountersRequest)(nil),     // 83: epochvol.v1.GetVolumeCountersRequest
+	(*ListEventsRequest)(nil),            // 84: epochvol.v1.ListEventsRequest
+	(*ListIncidentsRequest)(nil),         // 85: epochvol.v1.ListIncidentsRequest
+	(*VolumeCounters)(nil),               // 86: epochvol.v1.VolumeCounters
+	(*ListEventsResponse)(nil),           // 87: epochvol.v1.ListEventsResponse
+	(*ListIncidentsResponse)(nil),        // 88: epochvol.v1.ListIncidentsResponse
 }
 var file_epochvol_v1_admin_proto_depIdxs = []int32{
 	7,  // 0: epochvol.v1.Volume.backfill:type_name -> epochvol.v1.Backfill
@@ -6747,114 +7061,121 @@ var file_epochvol_v1_admin_proto_depIdxs = []int32{
 	7,  // 2: epochvol.v1.Volume.witness_backfill:type_name -> epochvol.v1.Backfill
 	7,  // 3: epochvol.v1.Volume.mirror_backfill:type_name -> epochvol.v1.Backfill
 	1,  // 4: epochvol.v1.Volume.attachments:type_name -> epochvol.v1.Attachment
-	78, // 5: epochvol.v1.Attachment.attach_time:type_name -> google.protobuf.Timestamp
+	82, // 5: epochvol.v1.Attachment.attach_time:type_name -> google.protobuf.Timestamp
 	1,  // 6: epochvol.v1.AttachmentChange.added:type_name -> epochvol.v1.Attachment
 	2,  // 7: epochvol.v1.UpdateAttachmentsRequest.changes:type_name -> epochvol.v1.AttachmentChange
 	3,  // 8: epochvol.v1.UpdateAttachmentsResponse.results:type_name -> epochvol.v1.AttachmentResult
 	10, // 9: epochvol.v1.CreateVolumesRequest.restore:type_name -> epochvol.v1.Restore
 	9,  // 10: epochvol.v1.CreateVolumesRequest.clone:type_name -> epochvol.v1.Clone
-	73, // 11: epochvol.v1.Clone.source_generations:type_name -> epochvol.v1.Clone.SourceGenerationsEntry
+	77, // 11: epochvol.v1.Clone.source_generations:type_name -> epochvol.v1.Clone.SourceGenerationsEntry
 	0,  // 12: epochvol.v1.ListVolumesResponse.volumes:type_name -> epochvol.v1.Volume
-	74, // 13: epochvol.v1.DeleteVolumesRequest.ids:type_name -> epochvol.v1.DeleteVolumesRequest.IdsEntry
+	78, // 13: epochvol.v1.DeleteVolumesRequest.ids:type_name -> epochvol.v1.DeleteVolumesRequest.IdsEntry
 	15, // 14: epochvol.v1.DeleteVolumesRequest.expendable_snapshots:type_name -> epochvol.v1.SnapshotIds
 	21, // 15: epochvol.v1.VerifyVolumeResponse.differences:type_name -> epochvol.v1.CopyDifference
 	23, // 16: epochvol.v1.MoveVolumesRequest.tenant_failback:type_name -> epochvol.v1.TenantFailback
 	27, // 17: epochvol.v1.PromoteVolumeRequest.accepted_outcome:type_name -> epochvol.v1.PromotionOutcome
 	28, // 18: epochvol.v1.PromoteVolumeResponse.failover:type_name -> epochvol.v1.Failover
 	27, // 19: epochvol.v1.PromoteVolumeResponse.outcome:type_name -> epochvol.v1.PromotionOutcome
-	78, // 20: epochvol.v1.Failover.last_surviving_write_time:type_name -> google.protobuf.Timestamp
-	78, // 21: epochvol.v1.Failover.last_contact_time:type_name -> google.protobuf.Timestamp
-	78, // 22: epochvol.v1.Failover.detected_time:type_name -> google.protobuf.Timestamp
-	78, // 23: epochvol.v1.Failover.sealed_time:type_name -> google.protobuf.Timestamp
-	78, // 24: epochvol.v1.Failover.fetched_time:type_name -> google.protobuf.Timestamp
-	78, // 25: epochvol.v1.Failover.survived_before_time:type_name -> google.protobuf.Timestamp
-	78, // 26: epochvol.v1.Failover.acknowledged_until_time:type_name -> google.protobuf.Timestamp
-	78, // 27: epochvol.v1.Failover.committed_before_time:type_name -> google.protobuf.Timestamp
+	82, // 20: epochvol.v1.Failover.last_surviving_write_time:type_name -> google.protobuf.Timestamp
+	82, // 21: epochvol.v1.Failover.last_contact_time:type_name -> google.protobuf.Timestamp
+	82, // 22: epochvol.v1.Failover.detected_time:type_name -> google.protobuf.Timestamp
+	82, // 23: epochvol.v1.Failover.sealed_time:type_name -> google.protobuf.Timestamp
+	82, // 24: epochvol.v1.Failover.fetched_time:type_name -> google.protobuf.Timestamp
+	82, // 25: epochvol.v1.Failover.survived_before_time:type_name -> google.protobuf.Timestamp
+	82, // 26: epochvol.v1.Failover.acknowledged_until_time:type_name -> google.protobuf.Timestamp
+	82, // 27: epochvol.v1.Failover.committed_before_time:type_name -> google.protobuf.Timestamp
 	28, // 28: epochvol.v1.ListFailoversResponse.failovers:type_name -> epochvol.v1.Failover
-	78, // 29: epochvol.v1.ListFailoversResponse.list_time:type_name -> google.protobuf.Timestamp
-	78, // 30: epochvol.v1.LostWrite.time:type_name -> google.protobuf.Timestamp
-	78, // 31: epochvol.v1.LostWrite.old_owner_time:type_name -> google.protobuf.Timestamp
+	82, // 29: epochvol.v1.ListFailoversResponse.list_time:type_name -> google.protobuf.Timestamp
+	82, // 30: epochvol.v1.LostWrite.time:type_name -> google.protobuf.Timestamp
+	82, // 31: epochvol.v1.LostWrite.old_owner_time:type_name -> google.protobuf.Timestamp
 	31, // 32: epochvol.v1.ListLostWritesResponse.lost_writes:type_name -> epochvol.v1.LostWrite
 	31, // 33: epochvol.v1.AddLostWritesRequest.lost_writes:type_name -> epochvol.v1.LostWrite
 	36, // 34: epochvol.v1.GetStatusResponse.regions:type_name -> epochvol.v1.Region
 	37, // 35: epochvol.v1.GetStatusResponse.nodes:type_name -> epochvol.v1.Node
 	38, // 36: epochvol.v1.GetStatusResponse.links:type_name -> epochvol.v1.Link
-	75, // 37: epochvol.v1.GetStatusResponse.protection_counts:type_name -> epochvol.v1.GetStatusResponse.ProtectionCountsEntry
-	76, // 38: epochvol.v1.GetStatusResponse.full_copy_counts:type_name -> epochvol.v1.GetStatusResponse.FullCopyCountsEntry
+	79, // 37: epochvol.v1.GetStatusResponse.protection_counts:type_name -> epochvol.v1.GetStatusResponse.ProtectionCountsEntry
+	80, // 38: epochvol.v1.GetStatusResponse.full_copy_counts:type_name -> epochvol.v1.GetStatusResponse.FullCopyCountsEntry
 	7,  // 39: epochvol.v1.GetStatusResponse.backfill:type_name -> epochvol.v1.Backfill
 	43, // 40: epochvol.v1.GetStatusResponse.busiest_volumes:type_name -> epochvol.v1.VolumeActivity
 	43, // 41: epochvol.v1.GetStatusResponse.slowest_volumes:type_name -> epochvol.v1.VolumeActivity
 	41, // 42: epochvol.v1.GetStatusResponse.controllers:type_name -> epochvol.v1.Controller
 	42, // 43: epochvol.v1.GetStatusResponse.lag_breaches:type_name -> epochvol.v1.LagBreach
-	78, // 44: epochvol.v1.LagBreach.time:type_name -> google.protobuf.Timestamp
-	78, // 45: epochvol.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
+	82, // 44: epochvol.v1.LagBreach.time:type_name -> google.protobuf.Timestamp
+	82, // 45: epochvol.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
 	44, // 46: epochvol.v1.ListSnapshotsResponse.snapshots:type_name -> epochvol.v1.Snapshot
-	77, // 47: epochvol.v1.UpdateDrillResponse.uris:type_name -> epochvol.v1.UpdateDrillResponse.UrisEntry
-	78, // 48: epochvol.v1.UpdateDrillResponse.last_surviving_write_time:type_name -> google.protobuf.Timestamp
-	62, // 49: epochvol.v1.UpdateVolumeRequest.restore_completion:type_name -> epochvol.v1.RestoreCompletion
-	0,  // 50: epochvol.v1.UpdateVolumeResponse.volumes:type_name -> epochvol.v1.Volume
-	64, // 51: epochvol.v1.ListTenantsResponse.tenants:type_name -> epochvol.v1.Tenant
-	8,  // 52: epochvol.v1.AdminService.CreateVolumes:input_type -> epochvol.v1.CreateVolumesRequest
-	12, // 53: epochvol.v1.AdminService.ListVolumes:input_type -> epochvol.v1.ListVolumesRequest
-	14, // 54: epochvol.v1.AdminService.DeleteVolumes:input_type -> epochvol.v1.DeleteVolumesRequest
-	17, // 55: epochvol.v1.AdminService.ResizeVolume:input_type -> epochvol.v1.ResizeVolumeRequest
-	61, // 56: epochvol.v1.AdminService.UpdateVolume:input_type -> epochvol.v1.UpdateVolumeRequest
-	4,  // 57: epochvol.v1.AdminService.UpdateAttachments:input_type -> epochvol.v1.UpdateAttachmentsRequest
-	19, // 58: epochvol.v1.AdminService.VerifyVolume:input_type -> epochvol.v1.VerifyVolumeRequest
-	79, // 59: epochvol.v1.AdminService.GetVolumeCounters:input_type -> epochvol.v1.GetVolumeCountersRequest
-	22, // 60: epochvol.v1.AdminService.MoveVolumes:input_type -> epochvol.v1.MoveVolumesRequest
-	25, // 61: epochvol.v1.AdminService.PromoteVolume:input_type -> epochvol.v1.PromoteVolumeRequest
-	29, // 62: epochvol.v1.AdminService.ListFailovers:input_type -> epochvol.v1.ListFailoversRequest
-	32, // 63: epochvol.v1.AdminService.ListLostWrites:input_type -> epochvol.v1.ListLostWritesRequest
-	34, // 64: epochvol.v1.AdminService.AddLostWrites:input_type -> epochvol.v1.AddLostWritesRequest
-	39, // 65: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
-	80, // 66: epochvol.v1.AdminService.ListEvents:input_type -> epochvol.v1.ListEventsRequest
-	81, // 67: epochvol.v1.AdminService.ListIncidents:input_type -> epochvol.v1.ListIncidentsRequest
-	45, // 68: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
-	47, // 69: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
-	49, // 70: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
-	51, // 71: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
-	65, // 72: epochvol.v1.AdminService.CreateTenant:input_type -> epochvol.v1.CreateTenantRequest
-	67, // 73: epochvol.v1.AdminService.ListTenants:input_type -> epochvol.v1.ListTenantsRequest
-	69, // 74: epochvol.v1.AdminService.UpdateTenant:input_type -> epochvol.v1.UpdateTenantRequest
-	71, // 75: epochvol.v1.AdminService.DeleteTenant:input_type -> epochvol.v1.DeleteTenantRequest
-	53, // 76: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
-	55, // 77: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
-	57, // 78: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
-	59, // 79: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
-	11, // 80: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
-	13, // 81: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
-	16, // 82: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
-	18, // 83: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
-	63, // 84: epochvol.v1.AdminService.UpdateVolume:output_type -> epochvol.v1.UpdateVolumeResponse
-	5,  // 85: epochvol.v1.AdminService.UpdateAttachments:output_type -> epochvol.v1.UpdateAttachmentsResponse
-	20, // 86: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
-	82, // 87: epochvol.v1.AdminService.GetVolumeCounters:output_type -> epochvol.v1.VolumeCounters
-	24, // 88: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
-	26, // 89: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
-	30, // 90: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
-	33, // 91: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
-	35, // 92: epochvol.v1.AdminService.AddLostWrites:output_type -> epochvol.v1.AddLostWritesResponse
-	40, // 93: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
-	83, // 94: epochvol.v1.AdminService.ListEvents:output_type -> epochvol.v1.ListEventsResponse
-	84, // 95: epochvol.v1.AdminService.ListIncidents:output_type -> epochvol.v1.ListIncidentsResponse
-	46, // 96: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
-	48, // 97: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
-	50, // 98: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
-	52, // 99: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
-	66, // 100: epochvol.v1.AdminService.CreateTenant:output_type -> epochvol.v1.CreateTenantResponse
-	68, // 101: epochvol.v1.AdminService.ListTenants:output_type -> epochvol.v1.ListTenantsResponse
-	70, // 102: epochvol.v1.AdminService.UpdateTenant:output_type -> epochvol.v1.UpdateTenantResponse
-	72, // 103: epochvol.v1.AdminService.DeleteTenant:output_type -> epochvol.v1.DeleteTenantResponse
-	54, // 104: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
-	56, // 105: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
-	58, // 106: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
-	60, // 107: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
-	80, // [80:108] is the sub-list for method output_type
-	52, // [52:80] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	0,  // 47: epochvol.v1.ClaimBackupResponse.volumes:type_name -> epochvol.v1.Volume
+	44, // 48: epochvol.v1.ClaimBackupResponse.snapshots:type_name -> epochvol.v1.Snapshot
+	68, // 49: epochvol.v1.ClaimBackupResponse.tenant:type_name -> epochvol.v1.Tenant
+	81, // 50: epochvol.v1.UpdateDrillResponse.uris:type_name -> epochvol.v1.UpdateDrillResponse.UrisEntry
+	82, // 51: epochvol.v1.UpdateDrillResponse.last_surviving_write_time:type_name -> google.protobuf.Timestamp
+	66, // 52: epochvol.v1.UpdateVolumeRequest.restore_completion:type_name -> epochvol.v1.RestoreCompletion
+	0,  // 53: epochvol.v1.UpdateVolumeResponse.volumes:type_name -> epochvol.v1.Volume
+	68, // 54: epochvol.v1.ListTenantsResponse.tenants:type_name -> epochvol.v1.Tenant
+	8,  // 55: epochvol.v1.AdminService.CreateVolumes:input_type -> epochvol.v1.CreateVolumesRequest
+	12, // 56: epochvol.v1.AdminService.ListVolumes:input_type -> epochvol.v1.ListVolumesRequest
+	14, // 57: epochvol.v1.AdminService.DeleteVolumes:input_type -> epochvol.v1.DeleteVolumesRequest
+	17, // 58: epochvol.v1.AdminService.ResizeVolume:input_type -> epochvol.v1.ResizeVolumeRequest
+	65, // 59: epochvol.v1.AdminService.UpdateVolume:input_type -> epochvol.v1.UpdateVolumeRequest
+	4,  // 60: epochvol.v1.AdminService.UpdateAttachments:input_type -> epochvol.v1.UpdateAttachmentsRequest
+	19, // 61: epochvol.v1.AdminService.VerifyVolume:input_type -> epochvol.v1.VerifyVolumeRequest
+	83, // 62: epochvol.v1.AdminService.GetVolumeCounters:input_type -> epochvol.v1.GetVolumeCountersRequest
+	22, // 63: epochvol.v1.AdminService.MoveVolumes:input_type -> epochvol.v1.MoveVolumesRequest
+	25, // 64: epochvol.v1.AdminService.PromoteVolume:input_type -> epochvol.v1.PromoteVolumeRequest
+	29, // 65: epochvol.v1.AdminService.ListFailovers:input_type -> epochvol.v1.ListFailoversRequest
+	32, // 66: epochvol.v1.AdminService.ListLostWrites:input_type -> epochvol.v1.ListLostWritesRequest
+	34, // 67: epochvol.v1.AdminService.AddLostWrites:input_type -> epochvol.v1.AddLostWritesRequest
+	39, // 68: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
+	84, // 69: epochvol.v1.AdminService.ListEvents:input_type -> epochvol.v1.ListEventsRequest
+	85, // 70: epochvol.v1.AdminService.ListIncidents:input_type -> epochvol.v1.ListIncidentsRequest
+	45, // 71: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
+	47, // 72: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
+	49, // 73: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
+	51, // 74: epochvol.v1.AdminService.ClaimBackup:input_type -> epochvol.v1.ClaimBackupRequest
+	53, // 75: epochvol.v1.AdminService.CreateBackupSnapshot:input_type -> epochvol.v1.CreateBackupSnapshotRequest
+	55, // 76: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
+	69, // 77: epochvol.v1.AdminService.CreateTenant:input_type -> epochvol.v1.CreateTenantRequest
+	71, // 78: epochvol.v1.AdminService.ListTenants:input_type -> epochvol.v1.ListTenantsRequest
+	73, // 79: epochvol.v1.AdminService.UpdateTenant:input_type -> epochvol.v1.UpdateTenantRequest
+	75, // 80: epochvol.v1.AdminService.DeleteTenant:input_type -> epochvol.v1.DeleteTenantRequest
+	57, // 81: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
+	59, // 82: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
+	61, // 83: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
+	63, // 84: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
+	11, // 85: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
+	13, // 86: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
+	16, // 87: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
+	18, // 88: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
+	67, // 89: epochvol.v1.AdminService.UpdateVolume:output_type -> epochvol.v1.UpdateVolumeResponse
+	5,  // 90: epochvol.v1.AdminService.UpdateAttachments:output_type -> epochvol.v1.UpdateAttachmentsResponse
+	20, // 91: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
+	86, // 92: epochvol.v1.AdminService.GetVolumeCounters:output_type -> epochvol.v1.VolumeCounters
+	24, // 93: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
+	26, // 94: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
+	30, // 95: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
+	33, // 96: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
+	35, // 97: epochvol.v1.AdminService.AddLostWrites:output_type -> epochvol.v1.AddLostWritesResponse
+	40, // 98: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
+	87, // 99: epochvol.v1.AdminService.ListEvents:output_type -> epochvol.v1.ListEventsResponse
+	88, // 100: epochvol.v1.AdminService.ListIncidents:output_type -> epochvol.v1.ListIncidentsResponse
+	46, // 101: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
+	48, // 102: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
+	50, // 103: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
+	52, // 104: epochvol.v1.AdminService.ClaimBackup:output_type -> epochvol.v1.ClaimBackupResponse
+	54, // 105: epochvol.v1.AdminService.CreateBackupSnapshot:output_type -> epochvol.v1.CreateBackupSnapshotResponse
+	56, // 106: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
+	70, // 107: epochvol.v1.AdminService.CreateTenant:output_type -> epochvol.v1.CreateTenantResponse
+	72, // 108: epochvol.v1.AdminService.ListTenants:output_type -> epochvol.v1.ListTenantsResponse
+	74, // 109: epochvol.v1.AdminService.UpdateTenant:output_type -> epochvol.v1.UpdateTenantResponse
+	76, // 110: epochvol.v1.AdminService.DeleteTenant:output_type -> epochvol.v1.DeleteTenantResponse
+	58, // 111: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
+	60, // 112: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
+	62, // 113: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
+	64, // 114: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
+	85, // [85:115] is the sub-list for method output_type
+	55, // [55:85] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_epochvol_v1_admin_proto_init() }
@@ -6871,17 +7192,17 @@ func file_epochvol_v1_admin_proto_init() {
 	file_epochvol_v1_admin_proto_msgTypes[37].OneofWrappers = []any{}
 	file_epochvol_v1_admin_proto_msgTypes[38].OneofWrappers = []any{}
 	file_epochvol_v1_admin_proto_msgTypes[40].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[52].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[61].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[64].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[69].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[56].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[65].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[68].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[73].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_epochvol_v1_admin_proto_rawDesc), len(file_epochvol_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   78,
+			NumMessages:   82,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -175,6 +175,18 @@ func (s *service) DeleteSnapshot(
 	return dispatchCall(ctx, s, request, (*coordinator.Coordinator).DeleteSnapshot, adminClient.DeleteSnapshot)
 }
 
+func (s *service) ClaimBackup(
+	ctx context.Context, request *epochvolv1.ClaimBackupRequest,
+) (*epochvolv1.ClaimBackupResponse, error) {
+	return dispatchCall(ctx, s, request, (*coordinator.Coordinator).ClaimBackup, adminClient.ClaimBackup)
+}
+
+func (s *service) CreateBackupSnapshot(
+	ctx context.Context, request *epochvolv1.CreateBackupSnapshotRequest,
+) (*epochvolv1.CreateBackupSnapshotResponse, error) {
+	return dispatchCall(ctx, s, request, (*coordinator.Coordinator).CreateBackupSnapshot, adminClient.CreateBackupSnapshot)
+}
+
 func (s *service) UpdateDrill(
 	ctx context.Context, request *epochvolv1.UpdateDrillRequest,
 ) (*epochvolv1.UpdateDrillResponse, error) {

@@ -108,8 +108,8 @@
   test: TestDeletionTakesNoUnexpectedSnapshot
   edits:
     - file: internal/coordinator/commands/snapshots.go
-      old: "if expendable != nil && isListed"
-      new: "if false && isListed"
+      old: "if expendable != nil && isManual"
+      new: "if false && isManual"
 - name: snapshot-of-deleting-volume
   rule: A volume that is being deleted gets no snapshot
   test: TestDeletionTakesNoUnexpectedSnapshot

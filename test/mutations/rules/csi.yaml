@@ -99,9 +99,9 @@
   package: ./test/e2e
   test: TestCSIRestoresNoLaterSnapshotOfSameName
   edits:
-    - file: internal/csi/restore.go
-      old: "formatSnapshotHandle(source)); err != nil {"
-      new: "formatSnapshotHandle(source)); false {"
+    - file: client/snapshot_identity.go
+      old: "if expected != nil && !slices"
+      new: "if false && !slices"
 - name: csi-stores-plaintext-without-key
   rule: An encrypted volume is not mounted without its key
   package: ./internal/csi

@@ -94,6 +94,12 @@ const (
 	// AdminServiceDeleteSnapshotProcedure is the fully-qualified name of the AdminService's
 	// DeleteSnapshot RPC.
 	AdminServiceDeleteSnapshotProcedure = "/epochvol.v1.AdminService/DeleteSnapshot"
+	// AdminServiceClaimBackupProcedure is the fully-qualified name of the AdminService's ClaimBackup
+	// RPC.
+	AdminServiceClaimBackupProcedure = "/epochvol.v1.AdminService/ClaimBackup"
+	// AdminServiceCreateBackupSnapshotProcedure is the fully-qualified name of the AdminService's
+	// CreateBackupSnapshot RPC.
+	AdminServiceCreateBackupSnapshotProcedure = "/epochvol.v1.AdminService/CreateBackupSnapshot"
 	// AdminServiceUpdateDrillProcedure is the fully-qualified name of the AdminService's UpdateDrill
 	// RPC.
 	AdminServiceUpdateDrillProcedure = "/epochvol.v1.AdminService/UpdateDrill"
@@ -153,6 +159,12 @@ type AdminServiceClient interface {
 	CreateSnapshot(context.Context, *v1.CreateSnapshotRequest) (*v1.CreateSnapshotResponse, error)
 	ListSnapshots(context.Context, *v1.ListSnapshotsRequest) (*v1.ListSnapshotsResponse, error)
 	DeleteSnapshot(context.Context, *v1.DeleteSnapshotRequest) (*v1.DeleteSnapshotResponse, error)
+	// Acquires, renews or releases the right to back a group up to one destination. The claim is
+	// advisory: it lasts 10 s, and a change of the active controller ends it. Needs format version 5.
+	ClaimBackup(context.Context, *v1.ClaimBackupRequest) (*v1.ClaimBackupResponse, error)
+	// CreateSnapshot for a backup. A group has at most two for each destination. The cluster deletes
+	// them when the tenant changes, and when a node is over 85% full and they are not claimed.
+	CreateBackupSnapshot(context.Context, *v1.CreateBackupSnapshotRequest) (*v1.CreateBackupSnapshotResponse, error)
 	// Opens, renews or closes a read-only copy at the standby.
 	UpdateDrill(context.Context, *v1.UpdateDrillRequest) (*v1.UpdateDrillResponse, error)
 	CreateTenant(context.Context, *v1.CreateTenantRequest) (*v1.CreateTenantResponse, error)
@@ -300,6 +312,18 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("DeleteSnapshot")),
 			connect.WithClientOptions(opts...),
 		),
+		claimBackup: connect.NewClient[v1.ClaimBackupRequest, v1.ClaimBackupResponse](
+			httpClient,
+			baseURL+AdminServiceClaimBackupProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ClaimBackup")),
+			connect.WithClientOptions(opts...),
+		),
+		createBackupSnapshot: connect.NewClient[v1.CreateBackupSnapshotRequest, v1.CreateBackupSnapshotResponse](
+			httpClient,
+			baseURL+AdminServiceCreateBackupSnapshotProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("CreateBackupSnapshot")),
+			connect.WithClientOptions(opts...),
+		),
 		updateDrill: connect.NewClient[v1.UpdateDrillRequest, v1.UpdateDrillResponse](
 			httpClient,
 			baseURL+AdminServiceUpdateDrillProcedure,
@@ -359,34 +383,36 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // adminServiceClient implements AdminServiceClient.
 type adminServiceClient struct {
-	createVolumes     *connect.Client[v1.CreateVolumesRequest, v1.CreateVolumesResponse]
-	listVolumes       *connect.Client[v1.ListVolumesRequest, v1.ListVolumesResponse]
-	deleteVolumes     *connect.Client[v1.DeleteVolumesRequest, v1.DeleteVolumesResponse]
-	resizeVolume      *connect.Client[v1.ResizeVolumeRequest, v1.ResizeVolumeResponse]
-	updateVolume      *connect.Client[v1.UpdateVolumeRequest, v1.UpdateVolumeResponse]
-	updateAttachments *connect.Client[v1.UpdateAttachmentsRequest, v1.UpdateAttachmentsResponse]
-	verifyVolume      *connect.Client[v1.VerifyVolumeRequest, v1.VerifyVolumeResponse]
-	getVolumeCounters *connect.Client[v1.GetVolumeCountersRequest, v1.VolumeCounters]
-	moveVolumes       *connect.Client[v1.MoveVolumesRequest, v1.MoveVolumesResponse]
-	promoteVolume     *connect.Client[v1.PromoteVolumeRequest, v1.PromoteVolumeResponse]
-	listFailovers     *connect.Client[v1.ListFailoversRequest, v1.ListFailoversResponse]
-	listLostWrites    *connect.Client[v1.ListLostWritesRequest, v1.ListLostWritesResponse]
-	addLostWrites     *connect.Client[v1.AddLostWritesRequest, v1.AddLostWritesResponse]
-	getStatus         *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
-	listEvents        *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
-	listIncidents     *connect.Client[v1.ListIncidentsRequest, v1.ListIncidentsResponse]
-	createSnapshot    *connect.Client[v1.CreateSnapshotRequest, v1.CreateSnapshotResponse]
-	listSnapshots     *connect.Client[v1.ListSnapshotsRequest, v1.ListSnapshotsResponse]
-	deleteSnapshot    *connect.Client[v1.DeleteSnapshotRequest, v1.DeleteSnapshotResponse]
-	updateDrill       *connect.Client[v1.UpdateDrillRequest, v1.UpdateDrillResponse]
-	createTenant      *connect.Client[v1.CreateTenantRequest, v1.CreateTenantResponse]
-	listTenants       *connect.Client[v1.ListTenantsRequest, v1.ListTenantsResponse]
-	updateTenant      *connect.Client[v1.UpdateTenantRequest, v1.UpdateTenantResponse]
-	deleteTenant      *connect.Client[v1.DeleteTenantRequest, v1.DeleteTenantResponse]
-	addNode           *connect.Client[v1.AddNodeRequest, v1.AddNodeResponse]
-	drainNode         *connect.Client[v1.DrainNodeRequest, v1.DrainNodeResponse]
-	removeNode        *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
-	rebuildQuorum     *connect.Client[v1.RebuildQuorumRequest, v1.RebuildQuorumResponse]
+	createVolumes        *connect.Client[v1.CreateVolumesRequest, v1.CreateVolumesResponse]
+	listVolumes          *connect.Client[v1.ListVolumesRequest, v1.ListVolumesResponse]
+	deleteVolumes        *connect.Client[v1.DeleteVolumesRequest, v1.DeleteVolumesResponse]
+	resizeVolume         *connect.Client[v1.ResizeVolumeRequest, v1.ResizeVolumeResponse]
+	updateVolume         *connect.Client[v1.UpdateVolumeRequest, v1.UpdateVolumeResponse]
+	updateAttachments    *connect.Client[v1.UpdateAttachmentsRequest, v1.UpdateAttachmentsResponse]
+	verifyVolume         *connect.Client[v1.VerifyVolumeRequest, v1.VerifyVolumeResponse]
+	getVolumeCounters    *connect.Client[v1.GetVolumeCountersRequest, v1.VolumeCounters]
+	moveVolumes          *connect.Client[v1.MoveVolumesRequest, v1.MoveVolumesResponse]
+	promoteVolume        *connect.Client[v1.PromoteVolumeRequest, v1.PromoteVolumeResponse]
+	listFailovers        *connect.Client[v1.ListFailoversRequest, v1.ListFailoversResponse]
+	listLostWrites       *connect.Client[v1.ListLostWritesRequest, v1.ListLostWritesResponse]
+	addLostWrites        *connect.Client[v1.AddLostWritesRequest, v1.AddLostWritesResponse]
+	getStatus            *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	listEvents           *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
+	listIncidents        *connect.Client[v1.ListIncidentsRequest, v1.ListIncidentsResponse]
+	createSnapshot       *connect.Client[v1.CreateSnapshotRequest, v1.CreateSnapshotResponse]
+	listSnapshots        *connect.Client[v1.ListSnapshotsRequest, v1.ListSnapshotsResponse]
+	deleteSnapshot       *connect.Client[v1.DeleteSnapshotRequest, v1.DeleteSnapshotResponse]
+	claimBackup          *connect.Client[v1.ClaimBackupRequest, v1.ClaimBackupResponse]
+	createBackupSnapshot *connect.Client[v1.CreateBackupSnapshotRequest, v1.CreateBackupSnapshotResponse]
+	updateDrill          *connect.Client[v1.UpdateDrillRequest, v1.UpdateDrillResponse]
+	createTenant         *connect.Client[v1.CreateTenantRequest, v1.CreateTenantResponse]
+	listTenants          *connect.Client[v1.ListTenantsRequest, v1.ListTenantsResponse]
+	updateTenant         *connect.Client[v1.UpdateTenantRequest, v1.UpdateTenantResponse]
+	deleteTenant         *connect.Client[v1.DeleteTenantRequest, v1.DeleteTenantResponse]
+	addNode              *connect.Client[v1.AddNodeRequest, v1.AddNodeResponse]
+	drainNode            *connect.Client[v1.DrainNodeRequest, v1.DrainNodeResponse]
+	removeNode           *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
+	rebuildQuorum        *connect.Client[v1.RebuildQuorumRequest, v1.RebuildQuorumResponse]
 }
 
 // CreateVolumes calls epochvol.v1.AdminService.CreateVolumes.
@@ -560,6 +586,24 @@ func (c *adminServiceClient) DeleteSnapshot(ctx context.Context, req *v1.DeleteS
 	return nil, err
 }
 
+// ClaimBackup calls epochvol.v1.AdminService.ClaimBackup.
+func (c *adminServiceClient) ClaimBackup(ctx context.Context, req *v1.ClaimBackupRequest) (*v1.ClaimBackupResponse, error) {
+	response, err := c.claimBackup.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CreateBackupSnapshot calls epochvol.v1.AdminService.CreateBackupSnapshot.
+func (c *adminServiceClient) CreateBackupSnapshot(ctx context.Context, req *v1.CreateBackupSnapshotRequest) (*v1.CreateBackupSnapshotResponse, error) {
+	response, err := c.createBackupSnapshot.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // UpdateDrill calls epochvol.v1.AdminService.UpdateDrill.
 func (c *adminServiceClient) UpdateDrill(ctx context.Context, req *v1.UpdateDrillRequest) (*v1.UpdateDrillResponse, error) {
 	response, err := c.updateDrill.CallUnary(ctx, connect.NewRequest(req))
@@ -674,6 +718,12 @@ type AdminServiceHandler interface {
 	CreateSnapshot(context.Context, *v1.CreateSnapshotRequest) (*v1.CreateSnapshotResponse, error)
 	ListSnapshots(context.Context, *v1.ListSnapshotsRequest) (*v1.ListSnapshotsResponse, error)
 	DeleteSnapshot(context.Context, *v1.DeleteSnapshotRequest) (*v1.DeleteSnapshotResponse, error)
+	// Acquires, renews or releases the right to back a group up to one destination. The claim is
+	// advisory: it lasts 10 s, and a change of the active controller ends it. Needs format version 5.
+	ClaimBackup(context.Context, *v1.ClaimBackupRequest) (*v1.ClaimBackupResponse, error)
+	// CreateSnapshot for a backup. A group has at most two for each destination. The cluster deletes
+	// them when the tenant changes, and when a node is over 85% full and they are not claimed.
+	CreateBackupSnapshot(context.Context, *v1.CreateBackupSnapshotRequest) (*v1.CreateBackupSnapshotResponse, error)
 	// Opens, renews or closes a read-only copy at the standby.
 	UpdateDrill(context.Context, *v1.UpdateDrillRequest) (*v1.UpdateDrillResponse, error)
 	CreateTenant(context.Context, *v1.CreateTenantRequest) (*v1.CreateTenantResponse, error)
@@ -817,6 +867,18 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("DeleteSnapshot")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceClaimBackupHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceClaimBackupProcedure,
+		svc.ClaimBackup,
+		connect.WithSchema(adminServiceMethods.ByName("ClaimBackup")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceCreateBackupSnapshotHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceCreateBackupSnapshotProcedure,
+		svc.CreateBackupSnapshot,
+		connect.WithSchema(adminServiceMethods.ByName("CreateBackupSnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceUpdateDrillHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceUpdateDrillProcedure,
 		svc.UpdateDrill,
@@ -911,6 +973,10 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceListSnapshotsHandler.ServeHTTP(w, r)
 		case AdminServiceDeleteSnapshotProcedure:
 			adminServiceDeleteSnapshotHandler.ServeHTTP(w, r)
+		case AdminServiceClaimBackupProcedure:
+			adminServiceClaimBackupHandler.ServeHTTP(w, r)
+		case AdminServiceCreateBackupSnapshotProcedure:
+			adminServiceCreateBackupSnapshotHandler.ServeHTTP(w, r)
 		case AdminServiceUpdateDrillProcedure:
 			adminServiceUpdateDrillHandler.ServeHTTP(w, r)
 		case AdminServiceCreateTenantProcedure:
@@ -1012,6 +1078,14 @@ func (UnimplementedAdminServiceHandler) ListSnapshots(context.Context, *v1.ListS
 
 func (UnimplementedAdminServiceHandler) DeleteSnapshot(context.Context, *v1.DeleteSnapshotRequest) (*v1.DeleteSnapshotResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("epochvol.v1.AdminService.DeleteSnapshot is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ClaimBackup(context.Context, *v1.ClaimBackupRequest) (*v1.ClaimBackupResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("epochvol.v1.AdminService.ClaimBackup is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) CreateBackupSnapshot(context.Context, *v1.CreateBackupSnapshotRequest) (*v1.CreateBackupSnapshotResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("epochvol.v1.AdminService.CreateBackupSnapshot is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) UpdateDrill(context.Context, *v1.UpdateDrillRequest) (*v1.UpdateDrillResponse, error) {
