@@ -68,6 +68,8 @@ func newBenchCommand(app *application) *cobra.Command {
 	flags.DurationVar(&f.options.BurstStart, "burst-start", 0, "start of the burst, from the start of the measurement")
 	flags.DurationVar(&f.options.BurstDuration, "burst-duration", 0, "length of the burst")
 	flags.Uint64Var(&f.options.Seed, "seed", 1, "seed of the arrival times and requests")
+	flags.BoolVar(&f.options.SamplesVolumes, "volume-samples", false,
+		"add each volume's nodes, written bytes and commit latencies in every 5 s to the output of --json")
 	flags.StringVar(&f.options.HistoryPath, "history", "", "record a history for epochvol check in `file`")
 	flags.BoolVar(&f.options.Keep, "keep", false, "keep the created volumes")
 	f.isJSON = addJSONFlag(command)

@@ -16,6 +16,7 @@ type measurement struct {
 	total              sample
 	lags               histogram
 	timeline           []TimelineEntry
+	volumeSamples      []VolumeSample
 	serverCounters     serverCounters
 	answeredCount      int
 	generatorCPUTime   time.Duration
@@ -35,6 +36,7 @@ func (r *Run) measureLoad(ctx context.Context) *measurement {
 		r.printProgress("warming up for %s", r.options.Warmup)
 		clock.SleepFor(ctx, r.options.Warmup)
 		r.takeSample()
+		r.takeVolumeSamples(0)
 		r.ResetVolumeStatistics()
 	}
 	r.printProgress("measuring")
@@ -58,6 +60,9 @@ func (r *Run) measureLoad(ctx context.Context) *measurement {
 		}
 		if isRunning || now-m.endTime > time.Second/2 {
 			m.timeline = append(m.timeline, r.describeInterval(&interval, now-m.endTime, now-m.startTime, lagSeconds))
+		}
+		if second := len(m.timeline); !isRunning || second%volumeSampleSeconds == 0 {
+			m.volumeSamples = append(m.volumeSamples, r.takeVolumeSamples(second)...)
 		}
 		interval.moveInto(&m.total)
 		m.endTime = now
@@ -130,6 +135,11 @@ func (r *Run) buildResult(m *measurement) *Result {
 	}
 	remainder := r.takeSample()
 	remainder.moveInto(&m.total)
+	for _, late := range r.takeVolumeSamples(len(m.timeline)) {
+		late.WrittenBytes = 0
+		m.volumeSamples = append(m.volumeSamples, late)
+	}
+	result.VolumeSamples = m.volumeSamples
 	result.SkippedCount = m.total.skippedCount
 	result.Flush = m.total.flushes.getDistribution()
 	result.Commit, result.Write = m.total.commits.getDistribution(), m.total.writes.getDistribution()

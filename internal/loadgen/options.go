@@ -51,6 +51,8 @@ type Options struct {
 	Seed    uint64
 	// HistoryPath, if not empty, is the file to which the history is recorded.
 	HistoryPath string
+	// SamplesVolumes fills Result.VolumeSamples.
+	SamplesVolumes bool
 	// Keep makes Close keep the volumes that the run has created. Reused volumes are always kept.
 	Keep bool
 	// StopTimeout bounds the wait for each unanswered request in a prefill and in StopLoad.

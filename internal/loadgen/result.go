@@ -84,6 +84,8 @@ type Result struct {
 	GeneratorCoreCount float64      `json:"generator_cores"`
 
 	Timeline []TimelineEntry `json:"timeline"`
+	// VolumeSamples is empty without Options.SamplesVolumes.
+	VolumeSamples []VolumeSample `json:"volume_samples,omitempty"`
 }
 
 // WriteText prints one "key value" line for each figure. The keys and their order are stable.

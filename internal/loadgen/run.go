@@ -180,6 +180,7 @@ func (v *volume) prefillExtent(ctx context.Context, position uint64) error {
 
 func (r *Run) startLoad() {
 	r.loadStartTime = r.getTime()
+	r.takeVolumeSamples(0)
 	r.isLoadRunning.Store(true)
 	stopSampler := startTasks(new(sync.WaitGroup), func(ctx context.Context) { r.measurement = r.measureLoad(ctx) })
 	r.startPacers()

@@ -92,6 +92,7 @@ type volume struct {
 	isRecovering                      bool
 	outageStartTime, lastRecoveryTime time.Duration
 	statistics                        VolumeStatistics
+	sample                            VolumeSample
 	// commitLatencies is nil except during MeasureCommitLatencies.
 	commitLatencies *histogram
 }
@@ -126,6 +127,7 @@ func submitRequests(ready []*operation) {
 // skipActions requires v.mutex.
 func (v *volume) skipActions(count int) {
 	v.statistics.SkippedCount += uint64(count)
+	v.sample.SkippedCount += uint64(count)
 	v.meter.addSkipped(count)
 }
 
@@ -301,11 +303,13 @@ func (v *volume) applyReply(o *operation, now time.Duration) {
 	switch request.Command {
 	case nbd.CommandWrite:
 		v.statistics.WrittenBytes += uint64(request.Length)
+		v.sample.WrittenBytes += uint64(request.Length)
 	case nbd.CommandRead:
 		v.statistics.ReadBytes += uint64(request.Length)
 	}
 	if isCommitted {
 		v.statistics.CommitCount++
+		v.sample.addCommit(latency)
 		v.statistics.MaxCommitLatency = max(v.statistics.MaxCommitLatency, latency)
 		if v.commitLatencies != nil {
 			v.commitLatencies.addDuration(latency)

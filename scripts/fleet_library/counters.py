@@ -15,17 +15,21 @@ from .plan import Fleet, Host
 CONTROL_PORT, SCRAPE_TIMEOUT_SECONDS, INTERVAL_SECONDS = 11200, 2, 5
 NODE_SERIES = re.compile(
     r"^(?:epochvol_)?(write_wait_seconds_total\S+|process_cpu_seconds_total|written_blocks_total|owned_groups|store_space_state"
-    r"|store_(?:live|capacity)_bytes|(?:store_commit|mirror_round_trip)_seconds_(?:sum|count)|disk_written_bytes_total) (\S+)$",
+    r"|store_(?:live|capacity)_bytes|(?:store_commit|mirror_round_trip)_seconds_(?:sum|count)|disk_written_bytes_total"
+    r"|[lw]an_\S+_total\S*|backfilled_bytes_total|store_relocated_bytes_total|mirror_fallbacks_total|(?:reads|writes|throttled_writes)_total) (\S+)$",
     re.MULTILINE,
 )
 VOLUME_SERIES = re.compile(r'^epochvol_volume_bytes_total\{operation="write",tenant="",volume="([^"]+)"\} (\S+)$', re.MULTILINE)
 
 
 def read_machine_counters() -> dict[str, float]:
-    """Returns the counters of the busiest network interface and disk."""
+    """Returns the counters of the busiest disk, and of the busiest network interface but loopback."""
     counters: dict[str, float] = defaultdict(float)
     for line in Path("/proc/net/dev").read_text().splitlines()[2:]:
-        counters["sent_bytes"] = max(counters["sent_bytes"], int(line.partition(":")[2].split()[8]))
+        interface, _, values = line.strip().partition(":")
+        received_bytes, received_packets, *_, sent_bytes, sent_packets = map(int, values.split()[:10])
+        if interface != "lo" and sent_bytes > counters["sent_bytes"]:
+            counters.update(sent_bytes=sent_bytes, received_bytes=received_bytes, packets=sent_packets + received_packets)
     for fields in map(str.split, Path("/proc/diskstats").read_text().splitlines()):
         if int(fields[12]) / 1000 > counters["disk_busy_seconds"]:
             counters.update(disk_busy_seconds=int(fields[12]) / 1000, disk_requests=int(fields[3]) + int(fields[7]))

@@ -12,6 +12,8 @@ from .plan import ATTACHED_COUNT, MIB, Fleet, Host, VolumeClass
 
 MAX_DEPTH, SKEW, VOLUME_SIZE = 32, 0.5, "200GiB"
 ATTACHMENT_TIMEOUT_SECONDS = 30
+# A hot volume's share of the data would be 27% of a node among 96.
+MAX_HOT_WORKING_SET_BYTES = 512 * MIB
 
 
 def start_process(command: list[str], log_path: Path, is_detached: bool = False) -> subprocess.Popen[bytes]:
@@ -55,6 +57,8 @@ def build_bench_command(fleet: Fleet, client: Host, volume_class: VolumeClass, a
         "warmup": "0s", "duration": f"{arguments.duration}s",
         "history": get_history_directory(fleet, arguments) / volume_class.name,
     }
+    if volume_class.name == "hot":
+        options["working-set"] = min(options["working-set"], volume_class.count * MAX_HOT_WORKING_SET_BYTES)
     if arguments.start_time:
         options["start-time"] = arguments.start_time.isoformat()
     if arguments.burst_duration:
@@ -62,7 +66,7 @@ def build_bench_command(fleet: Fleet, client: Host, volume_class: VolumeClass, a
             "burst-factor": arguments.burst_factor, "burst-start": f"{arguments.burst_start}s",
             "burst-duration": f"{arguments.burst_duration}s",
         }
-    flags = ["--keep", "--json"] + ["--prefill"] * arguments.prefill
+    flags = ["--keep", "--json", "--volume-samples"] + ["--prefill"] * arguments.prefill
     return [fleet.binary, "bench", *flags, *(f"--{name}={value}" for name, value in options.items())]
 
 

@@ -111,7 +111,8 @@ def describe_machines(machines: list[Machine]) -> dict[str, object]:
         "CPU, %: node; other; stolen; idle":
             f"{node_percent:.0f}; {other_percent:.0f}; {total.get_cpu_percent('steal'):.0f}; {total.get_cpu_percent('idle', 'iowait'):.0f}",
         "Node µs a block": round(1e6 * counters["process_cpu_seconds_total"] / block_count),
-        "Sent, MB/s": round(counters["sent_bytes"] / total.seconds / 1e6),
+        "Sent; received, MB/s": f"{counters['sent_bytes'] / total.seconds / 1e6:.0f}; {counters['received_bytes'] / total.seconds / 1e6:.0f}",
+        "Packets/s": round(counters["packets"] / total.seconds),
         "Disk: busy, %; requests/s": f"{100 * counters['disk_busy_seconds'] / total.seconds:.0f}; {counters['disk_requests'] / total.seconds:.0f}",
         "Store's commit; mirror, ms": f"{get_mean_ms('store_commit'):.1f}; {get_mean_ms('mirror_round_trip'):.1f}",
         "Waiting writes": round(total.get_waits().total() / total.seconds),

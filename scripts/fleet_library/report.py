@@ -9,7 +9,7 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any
 
-from . import machines
+from . import machines, volumes
 
 Record = dict[str, Any]
 LAST_MACHINE_COUNT = 5
@@ -75,6 +75,19 @@ def print_machines(paths: list[Path], classes: dict[str, list[Record]], burst: R
         if rows:
             print(f"{title}\n")
             print_table(rows)
+
+
+def print_volumes(samples: list[Record], burst: Record, seconds: list[int]) -> None:
+    """A period has the samples that lie wholly inside it, so its bounds should be multiples of 5 s."""
+    for sample in samples:
+        duration = sample["end"] - sample["start"]
+        rate_factor = get_rate_factor(burst, sample["start"], sample["end"]) if duration else 0
+        sample["offered_blocks"] = sample["offered_rate"] * rate_factor * duration
+    for start, end in zip(seconds, seconds[1:]):
+        if period_samples := [sample for sample in samples if start <= sample["start"] and sample["end"] <= end]:
+            print(f"Every commit in seconds {start} to {end}, and the nodes with most of the main class's delays.\n")
+            print_table(volumes.describe_sets(period_samples))
+            print_table(volumes.describe_roles(period_samples))
 
 
 def describe_period(start: int, end: int, burst: Record, classes: dict[str, list[Record]], all_entries: list[Record], all_samples: list[Record]) -> dict[str, object]:
@@ -146,6 +159,11 @@ def print_report(directories: list[Path], boundaries: list[int]) -> int:
     seconds = sorted({0, last_second, *(second for second in boundaries if 0 < second < last_second)})
     burst = json.loads(list_files("*.burst")[0].read_text())
     print_table([describe_period(start, end, burst, classes, entries, samples) for start, end in zip(seconds, seconds[1:])])
+    volume_samples = [
+        sample for name, class_results in classes.items() for result in class_results
+        for sample in volumes.list_samples(name, result, round(get_start_time(result) - start_time))
+    ]
+    print_volumes(volume_samples, burst, seconds)
     print_machines(list_files("*.counters"), classes, burst, start_time, seconds)
 
     metered = max(results, key=lambda result: result["server"]["processes"])

@@ -20,6 +20,7 @@ printf '#!/bin/sh\nexec sh -c "$2"\n' >shell && chmod +x shell
 "$fleet" load config --shell ./shell --output output --name run --prefill --duration 3 --burst-start 1 --burst-duration 1
 "$fleet" check config --shell ./shell --output output --name run
 "$fleet" report output/run --boundaries 1 2
+"$fleet" report output/run
 `
 
 func TestFleetScriptRunsChecksAndMergesALoad(t *testing.T) {
@@ -32,7 +33,7 @@ func TestFleetScriptRunsChecksAndMergesALoad(t *testing.T) {
 	acquireClusterSlot(t)
 	report := runInNamespaces("bash", "-ec", fleetSteps, "bash", createSocketDirectory(t), binaryPath).requireOutput(t)
 	for _, expected := range []string{
-		"| main | 7 |", "| sync | 1 |", "| 1 to 2 |", "Attached volumes: 2,", " 0 failures",
+		"| main | 7 |", "| sync | 1 |", "| 1 to 2 |", "| not hot | 8 |", "Attached volumes: 2,", " 0 failures",
 		"Checked hosts: 1, with a violation: 0",
 	} {
 		if !strings.Contains(report, expected) {
