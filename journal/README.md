@@ -98,6 +98,8 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Advice in messages, and a manual that is tested](advice.md)
 - [Upgrading from d70e919](upgrade.md)
 - [Mixed operation only with the previous release](mixed-operation.md)
+- [The layers of the coordinator](coordinator-layers.md)
+- [Format 5, and fields that a controller would ignore](format-5.md)
 
 ## Clients and hosts
 
@@ -149,6 +151,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Node faults again: stalls, a delayed mirror, and power loss](node-fault-stalls.md)
 - [PostgreSQL through a region loss](postgresql.md)
 - [What the fixes of lost data cost on the main job](cost-of-data-fixes.md)
+- [The burst on 96 nodes](fleet-96-nodes.md)
 
 ## Tests
 
