@@ -30,7 +30,7 @@ func TestRequestWithAddedFieldNeverReachesAControllerThatIgnoresIt(t *testing.T)
 
 	type response = epochvolv1.DeleteVolumesResponse
 	type method = adminMethod[dynamicpb.Message, response]
-	deleteVolumes := func(service adminService, ctx context.Context, _ *dynamicpb.Message) (*response, error) { //nolint:revive // adminMethod fixes the order.
+	deleteVolumes := func(service adminService, ctx context.Context, _ *dynamicpb.Message) (*response, error) {
 		return service.DeleteVolumes(ctx, &epochvolv1.DeleteVolumesRequest{})
 	}
 	for name, call := range map[string]func(context.Context, *Client, method, *dynamicpb.Message) (*response, error){

@@ -102,9 +102,6 @@ func newNodeDrainCommand(app *application) *cobra.Command {
 			return err
 		}
 		request := &epochvolv1.DrainNodeRequest{Names: names, IsCancelled: *isCancelled, Force: *isForced}
-		if len(names) == 1 { // A controller of format version 3 reads only Name.
-			request.Name, request.Names = names[0], nil
-		}
 		if _, err := admin.DrainNode(ctx, request); err != nil {
 			return fmt.Errorf("drain node %s: %w", summarizeNames(names, len(names)), err)
 		}

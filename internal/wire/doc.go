@@ -1,28 +1,5 @@
 package wire
 
-// # Additions in cluster format 4
-//
-//   - The store's log and checkpoint. Addition: Clones add two mutations, and a last section to a
-//     checkpoint while a replica has a base. During an upgrade: No clone can be created.
-//   - Volume. Addition: `restore_source` while a restore is incomplete, and `origin`, the caller's
-//     name of its source. During an upgrade: A restore is refused, since a node of 0.3.0 would
-//     serve the partial volume.
-//   - Group. Addition: Two followers in one region, and one with `ROLE_SPARE`. During an upgrade:
-//     Controllers write neither.
-//   - Attachment. Addition: The host's `region`. During an upgrade: A controller of 0.3.0 does not
-//     store it.
-//   - `IncidentHeader`. Addition: `failure_domain`, the domain of `node`, and `nodes`. During an
-//     upgrade: 0.3.0 ignores both.
-//   - `IncidentGroup`. Addition: `has_waited` marks a group that waited for its node's return, and
-//     has no report. `is_writable_time_lost` voids it. During an upgrade: It is not written.
-//   - A controller's request. Addition: `volume_counters`. During an upgrade: `volume stats` fails,
-//     and names the upgrade.
-//   - `StreamCommand`. Addition: `release_after`. During an upgrade: Only a witness in its
-//     standby's region gets it. 0.3.0 would ignore it.
-//
-// `nodes` is empty unless several nodes of the domain failed together. It then lists each, `node`
-// included, with the time of its return or removal, or 0.
-
 // # Additions since 0.4.0
 //
 //   - `GroupTail`. Addition: `large_sequences`, `first_held_sequence`, `held_delay_nanoseconds`.
