@@ -32,12 +32,17 @@ type Volume struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The NBD URI of the current generation at the current owner.
-	Uri           string `protobuf:"bytes,2,opt,name=uri,proto3" json:"uri,omitempty"`
-	Region        string `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
-	Node          string `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
+	Uri string `protobuf:"bytes,2,opt,name=uri,proto3" json:"uri,omitempty"`
+	// The region of the owner.
+	Region string `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
+	// The owner, which serves the volume.
+	Node string `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
+	// The region in which the standby is now.
 	StandbyRegion string `protobuf:"bytes,5,opt,name=standby_region,json=standbyRegion,proto3" json:"standby_region,omitempty"`
-	Epoch         uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Generation    uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Rises whenever the owner changes or restarts.
+	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Rises when an acknowledged write may have been lost. It is part of the export name.
+	Generation uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
 	// "async" or "sync".
 	Mode      string `protobuf:"bytes,8,opt,name=mode,proto3" json:"mode,omitempty"`
 	SizeBytes uint64 `protobuf:"varint,9,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
@@ -45,23 +50,28 @@ type Volume struct {
 	Protection string `protobuf:"bytes,10,opt,name=protection,proto3" json:"protection,omitempty"`
 	// Absent while the owner's state is unknown.
 	LagSeconds *float64 `protobuf:"fixed64,11,opt,name=lag_seconds,json=lagSeconds,proto3,oneof" json:"lag_seconds,omitempty"`
-	HomeRegion string   `protobuf:"bytes,12,opt,name=home_region,json=homeRegion,proto3" json:"home_region,omitempty"`
+	// The region to which a failback returns the volume.
+	HomeRegion string `protobuf:"bytes,12,opt,name=home_region,json=homeRegion,proto3" json:"home_region,omitempty"`
 	// The region to which the standby returns after a substitution. While the volume is served from
 	// that region, the standby belongs in home_region. Empty: the standby may be in any region.
 	ChosenStandbyRegion string `protobuf:"bytes,260,opt,name=chosen_standby_region,json=chosenStandbyRegion,proto3" json:"chosen_standby_region,omitempty"`
 	// The owner reports that standby_node holds a full copy.
 	IsStandbyComplete bool `protobuf:"varint,269,opt,name=is_standby_complete,json=isStandbyComplete,proto3" json:"is_standby_complete,omitempty"`
 	// Empty unless the volume was created in a consistency group.
-	Group                string `protobuf:"bytes,13,opt,name=group,proto3" json:"group,omitempty"`
-	Tenant               string `protobuf:"bytes,14,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	StandbyNode          string `protobuf:"bytes,15,opt,name=standby_node,json=standbyNode,proto3" json:"standby_node,omitempty"`
-	WitnessNode          string `protobuf:"bytes,16,opt,name=witness_node,json=witnessNode,proto3" json:"witness_node,omitempty"`
-	MirrorNode           string `protobuf:"bytes,17,opt,name=mirror_node,json=mirrorNode,proto3" json:"mirror_node,omitempty"`
-	IsMirrorSynchronized bool   `protobuf:"varint,18,opt,name=is_mirror_synchronized,json=isMirrorSynchronized,proto3" json:"is_mirror_synchronized,omitempty"`
+	Group string `protobuf:"bytes,13,opt,name=group,proto3" json:"group,omitempty"`
+	// Empty if only administrators may open the volume.
+	Tenant      string `protobuf:"bytes,14,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	StandbyNode string `protobuf:"bytes,15,opt,name=standby_node,json=standbyNode,proto3" json:"standby_node,omitempty"`
+	WitnessNode string `protobuf:"bytes,16,opt,name=witness_node,json=witnessNode,proto3" json:"witness_node,omitempty"`
+	MirrorNode  string `protobuf:"bytes,17,opt,name=mirror_node,json=mirrorNode,proto3" json:"mirror_node,omitempty"`
+	// The mirror has every acknowledged write that no other region has.
+	IsMirrorSynchronized bool `protobuf:"varint,18,opt,name=is_mirror_synchronized,json=isMirrorSynchronized,proto3" json:"is_mirror_synchronized,omitempty"`
 	// True if the owner has reported that it serves the present epoch and size.
-	IsServing         bool   `protobuf:"varint,19,opt,name=is_serving,json=isServing,proto3" json:"is_serving,omitempty"`
-	IsThrottled       bool   `protobuf:"varint,20,opt,name=is_throttled,json=isThrottled,proto3" json:"is_throttled,omitempty"`
-	LastSequence      uint64 `protobuf:"varint,21,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	IsServing bool `protobuf:"varint,19,opt,name=is_serving,json=isServing,proto3" json:"is_serving,omitempty"`
+	// The volume's writes are being delayed.
+	IsThrottled  bool   `protobuf:"varint,20,opt,name=is_throttled,json=isThrottled,proto3" json:"is_throttled,omitempty"`
+	LastSequence uint64 `protobuf:"varint,21,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	// Another region has every write up to this sequence.
 	ConfirmedSequence uint64 `protobuf:"varint,22,opt,name=confirmed_sequence,json=confirmedSequence,proto3" json:"confirmed_sequence,omitempty"`
 	// The region that the volume is moving to, or empty.
 	TargetRegion string `protobuf:"bytes,23,opt,name=target_region,json=targetRegion,proto3" json:"target_region,omitempty"`
@@ -1050,13 +1060,17 @@ type CreateVolumesRequest struct {
 	// A random value that the caller keeps across retries of one request.
 	RequestId uint64   `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Names     []string `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
-	SizeBytes uint64   `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	Region    string   `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
+	// A multiple of 512, and at most 64 TiB.
+	SizeBytes uint64 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// The home region.
+	Region string `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
 	// Empty: spread over the other two regions.
 	StandbyRegion string `protobuf:"bytes,5,opt,name=standby_region,json=standbyRegion,proto3" json:"standby_region,omitempty"`
 	// Empty: "async".
-	Mode   string `protobuf:"bytes,6,opt,name=mode,proto3" json:"mode,omitempty"`
-	Group  string `protobuf:"bytes,7,opt,name=group,proto3" json:"group,omitempty"`
+	Mode string `protobuf:"bytes,6,opt,name=mode,proto3" json:"mode,omitempty"`
+	// The consistency group to create or join, or empty.
+	Group string `protobuf:"bytes,7,opt,name=group,proto3" json:"group,omitempty"`
+	// The tenant whose certificate may open the volumes, or empty.
 	Tenant string `protobuf:"bytes,8,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// 1: the mirror holds only the writes that no other region has yet. 2: it holds a full copy.
 	// 0: the value of the existing group, or 2.
@@ -3374,7 +3388,8 @@ type Node struct {
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Region string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
 	// "up", "down", "draining" or "unknown".
-	State         string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	// The usable part of the configured capacity, about 85%.
 	CapacityBytes uint64 `protobuf:"varint,4,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	// From the node's last reply. Absent if the active controller has had none.
 	LiveBytes      *uint64 `protobuf:"varint,5,opt,name=live_bytes,json=liveBytes,proto3,oneof" json:"live_bytes,omitempty"`

@@ -130,7 +130,9 @@ const (
 type AdminServiceClient interface {
 	// Records the volumes. They are served once ListVolumes reports is_serving.
 	CreateVolumes(context.Context, *v1.CreateVolumesRequest) (*v1.CreateVolumesResponse, error)
+	// Returns the named volumes, or all of them.
 	ListVolumes(context.Context, *v1.ListVolumesRequest) (*v1.ListVolumesResponse, error)
+	// Deletes volumes with their snapshots, and returns once no node can serve them.
 	DeleteVolumes(context.Context, *v1.DeleteVolumesRequest) (*v1.DeleteVolumesResponse, error)
 	// Records the new size. It is served once ListVolumes reports is_serving.
 	ResizeVolume(context.Context, *v1.ResizeVolumeRequest) (*v1.ResizeVolumeResponse, error)
@@ -147,17 +149,23 @@ type AdminServiceClient interface {
 	MoveVolumes(context.Context, *v1.MoveVolumesRequest) (*v1.MoveVolumesResponse, error)
 	// Fails a volume over to its standby now.
 	PromoteVolume(context.Context, *v1.PromoteVolumeRequest) (*v1.PromoteVolumeResponse, error)
+	// Returns the failover reports.
 	ListFailovers(context.Context, *v1.ListFailoversRequest) (*v1.ListFailoversResponse, error)
+	// Returns one page of a report's lost writes.
 	ListLostWrites(context.Context, *v1.ListLostWritesRequest) (*v1.ListLostWritesResponse, error)
 	// Adds the writes that one client knows to be lost to a failover's report.
 	AddLostWrites(context.Context, *v1.AddLostWritesRequest) (*v1.AddLostWritesResponse, error)
+	// Returns the state of the regions, links, nodes and controllers, and a summary of the volumes.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 	// Returns the events after a cursor. Repeated calls with `wait` form a stream that any controller can resume.
 	ListEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error)
+	// Returns the recovery times and losses of each failure of a region or a node.
 	ListIncidents(context.Context, *v1.ListIncidentsRequest) (*v1.ListIncidentsResponse, error)
 	// Records the snapshot. It exists once ListSnapshots reports is_ready.
 	CreateSnapshot(context.Context, *v1.CreateSnapshotRequest) (*v1.CreateSnapshotResponse, error)
+	// Returns the snapshots of one target, or of all.
 	ListSnapshots(context.Context, *v1.ListSnapshotsRequest) (*v1.ListSnapshotsResponse, error)
+	// Returns once no node can serve the snapshot.
 	DeleteSnapshot(context.Context, *v1.DeleteSnapshotRequest) (*v1.DeleteSnapshotResponse, error)
 	// Acquires, renews or releases the right to back a group up to one destination. The claim is
 	// advisory: it lasts 10 s, and a change of the active controller ends it. Needs format version 5.
@@ -167,15 +175,19 @@ type AdminServiceClient interface {
 	CreateBackupSnapshot(context.Context, *v1.CreateBackupSnapshotRequest) (*v1.CreateBackupSnapshotResponse, error)
 	// Opens, renews or closes a read-only copy at the standby.
 	UpdateDrill(context.Context, *v1.UpdateDrillRequest) (*v1.UpdateDrillResponse, error)
+	// Records a tenant's quota and default limits. It issues no certificate.
 	CreateTenant(context.Context, *v1.CreateTenantRequest) (*v1.CreateTenantResponse, error)
+	// Returns each tenant's usage, quota and default limits.
 	ListTenants(context.Context, *v1.ListTenantsRequest) (*v1.ListTenantsResponse, error)
 	// New defaults hold once ListTenants reports no pending volumes.
 	UpdateTenant(context.Context, *v1.UpdateTenantRequest) (*v1.UpdateTenantResponse, error)
 	// Refuses a tenant that has volumes.
 	DeleteTenant(context.Context, *v1.DeleteTenantRequest) (*v1.DeleteTenantResponse, error)
+	// Records a new node, or the changed addresses and failure domain of an existing one.
 	AddNode(context.Context, *v1.AddNodeRequest) (*v1.AddNodeResponse, error)
 	// Starts or cancels moving every role off a node. It is drained once its role counts are zero.
 	DrainNode(context.Context, *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error)
+	// Deletes a drained node.
 	RemoveNode(context.Context, *v1.RemoveNodeRequest) (*v1.RemoveNodeResponse, error)
 	// Refills a newly bootstrapped quorum from the records that the nodes have stored.
 	RebuildQuorum(context.Context, *v1.RebuildQuorumRequest) (*v1.RebuildQuorumResponse, error)
@@ -689,7 +701,9 @@ func (c *adminServiceClient) RebuildQuorum(ctx context.Context, req *v1.RebuildQ
 type AdminServiceHandler interface {
 	// Records the volumes. They are served once ListVolumes reports is_serving.
 	CreateVolumes(context.Context, *v1.CreateVolumesRequest) (*v1.CreateVolumesResponse, error)
+	// Returns the named volumes, or all of them.
 	ListVolumes(context.Context, *v1.ListVolumesRequest) (*v1.ListVolumesResponse, error)
+	// Deletes volumes with their snapshots, and returns once no node can serve them.
 	DeleteVolumes(context.Context, *v1.DeleteVolumesRequest) (*v1.DeleteVolumesResponse, error)
 	// Records the new size. It is served once ListVolumes reports is_serving.
 	ResizeVolume(context.Context, *v1.ResizeVolumeRequest) (*v1.ResizeVolumeResponse, error)
@@ -706,17 +720,23 @@ type AdminServiceHandler interface {
 	MoveVolumes(context.Context, *v1.MoveVolumesRequest) (*v1.MoveVolumesResponse, error)
 	// Fails a volume over to its standby now.
 	PromoteVolume(context.Context, *v1.PromoteVolumeRequest) (*v1.PromoteVolumeResponse, error)
+	// Returns the failover reports.
 	ListFailovers(context.Context, *v1.ListFailoversRequest) (*v1.ListFailoversResponse, error)
+	// Returns one page of a report's lost writes.
 	ListLostWrites(context.Context, *v1.ListLostWritesRequest) (*v1.ListLostWritesResponse, error)
 	// Adds the writes that one client knows to be lost to a failover's report.
 	AddLostWrites(context.Context, *v1.AddLostWritesRequest) (*v1.AddLostWritesResponse, error)
+	// Returns the state of the regions, links, nodes and controllers, and a summary of the volumes.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 	// Returns the events after a cursor. Repeated calls with `wait` form a stream that any controller can resume.
 	ListEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error)
+	// Returns the recovery times and losses of each failure of a region or a node.
 	ListIncidents(context.Context, *v1.ListIncidentsRequest) (*v1.ListIncidentsResponse, error)
 	// Records the snapshot. It exists once ListSnapshots reports is_ready.
 	CreateSnapshot(context.Context, *v1.CreateSnapshotRequest) (*v1.CreateSnapshotResponse, error)
+	// Returns the snapshots of one target, or of all.
 	ListSnapshots(context.Context, *v1.ListSnapshotsRequest) (*v1.ListSnapshotsResponse, error)
+	// Returns once no node can serve the snapshot.
 	DeleteSnapshot(context.Context, *v1.DeleteSnapshotRequest) (*v1.DeleteSnapshotResponse, error)
 	// Acquires, renews or releases the right to back a group up to one destination. The claim is
 	// advisory: it lasts 10 s, and a change of the active controller ends it. Needs format version 5.
@@ -726,15 +746,19 @@ type AdminServiceHandler interface {
 	CreateBackupSnapshot(context.Context, *v1.CreateBackupSnapshotRequest) (*v1.CreateBackupSnapshotResponse, error)
 	// Opens, renews or closes a read-only copy at the standby.
 	UpdateDrill(context.Context, *v1.UpdateDrillRequest) (*v1.UpdateDrillResponse, error)
+	// Records a tenant's quota and default limits. It issues no certificate.
 	CreateTenant(context.Context, *v1.CreateTenantRequest) (*v1.CreateTenantResponse, error)
+	// Returns each tenant's usage, quota and default limits.
 	ListTenants(context.Context, *v1.ListTenantsRequest) (*v1.ListTenantsResponse, error)
 	// New defaults hold once ListTenants reports no pending volumes.
 	UpdateTenant(context.Context, *v1.UpdateTenantRequest) (*v1.UpdateTenantResponse, error)
 	// Refuses a tenant that has volumes.
 	DeleteTenant(context.Context, *v1.DeleteTenantRequest) (*v1.DeleteTenantResponse, error)
+	// Records a new node, or the changed addresses and failure domain of an existing one.
 	AddNode(context.Context, *v1.AddNodeRequest) (*v1.AddNodeResponse, error)
 	// Starts or cancels moving every role off a node. It is drained once its role counts are zero.
 	DrainNode(context.Context, *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error)
+	// Deletes a drained node.
 	RemoveNode(context.Context, *v1.RemoveNodeRequest) (*v1.RemoveNodeResponse, error)
 	// Refills a newly bootstrapped quorum from the records that the nodes have stored.
 	RebuildQuorum(context.Context, *v1.RebuildQuorumRequest) (*v1.RebuildQuorumResponse, error)
