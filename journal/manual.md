@@ -83,6 +83,12 @@ That covers the 13 promises, all limits, the recovery time and the protection st
 | `security`: what each role may do | `how-to/certificates` | Same |
 | `backups`: what counts as changed | `how-to/backups` | Same text |
 
+## The tutorial, rehearsed
+
+The guide to deployment and the PostgreSQL tutorial were followed once on one machine: `init` with six loopback hosts and TLS, a tenant's certificate on two hosts, a kill of east, the takeover and the failback. The table had its 1,000 rows after both moves. The run used the variants without systemd and without the nbd driver, so it covers neither `setup` nor `--device`.
+
+It found two omissions. `pg_ctl stop` fails on the old host's failed device, and the variant with `nbdfuse` lacked the steps that detach it.
+
 ## Corrections
 
 | The manual said | It now says |
