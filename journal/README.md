@@ -178,3 +178,4 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Review of tenants, attachments and events](tenants-and-attachments-review.md)
 - [Caveats: which were defects](caveats.md)
 - [Two seeds, two suspicions and a test that depended on load](late-suspicions.md)
+- [The tests that 0.6.0 has changed](changed-tests-0.6.0.md)
