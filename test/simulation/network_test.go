@@ -39,6 +39,8 @@ type networkState struct {
 	linkBytesPerSecond [regionCount][regionCount]int
 	// hasSharedUplink gives the links from east one queue.
 	hasSharedUplink bool
+	// fairUplink, unless it is nil, replaces the queues of the links from east.
+	fairUplink *fairUplink
 	// localBytesPerSecond, unless it is 0, is the rate of localSender within its region.
 	localBytesPerSecond int
 	localSender         host
@@ -144,6 +146,8 @@ type packet struct {
 	// data is nil for the end of the session.
 	data       []byte
 	savedBytes int
+	// unsentBytes wait for networkState.fairUplink.
+	unsentBytes int
 }
 
 // OpenSession implements replication.Network.
@@ -190,9 +194,9 @@ func (e *endpoint) isReordering() bool {
 		e.lane == replication.LaneLog && e.isOpener && e.node.region != e.remote.node.region
 }
 
-// A simulated message leaves at once, and arrives whole.
-func (*endpoint) GetPartialBytes() int { return 0 }
-func (*endpoint) GetQueuedBytes() int  { return 0 }
+// A simulated message leaves at once, and arrives whole unless it waits for networkState.fairUplink.
+func (e *endpoint) GetPartialBytes() int { return e.remote.countPartlySentBytes() }
+func (*endpoint) GetQueuedBytes() int    { return 0 }
 
 func (e *endpoint) ListUndeliveredPages() [][]byte { return e.undeliveredPages }
 
@@ -233,10 +237,14 @@ func (e *endpoint) sendPacket(data []byte) {
 	if from.region != to.region {
 		savedBytes = len(data) * s.network.compressedPercent / 100
 	}
-	if e.lane != replication.LaneLease {
+	unsentBytes := 0
+	if e.usesFairUplink() && data != nil {
+		delay, unsentBytes = unsentDelay, len(data)-savedBytes
+		s.addFairSender(e)
+	} else if e.lane != replication.LaneLease {
 		delay += s.reserveBandwidth(from, to, len(data)-savedBytes)
 	}
-	e.inFlight = append(e.inFlight, packet{s.now + delay, data, savedBytes})
+	e.inFlight = append(e.inFlight, packet{s.now + delay, data, savedBytes, unsentBytes})
 	if e.deliverNext == nil {
 		e.deliverNext = e.deliverPackets
 	}

@@ -30,6 +30,9 @@ func (c *scenario) isQueued(e *endpoint, p *packet) bool {
 
 // rescheduleQueuedPackets follows a change of the rate or the queues of east's links.
 func (c *scenario) rescheduleQueuedPackets() {
+	if c.network.fairUplink != nil {
+		return // It applies the present rate to each byte.
+	}
 	type queuedPacket struct {
 		*packet
 		from *endpoint
