@@ -25,6 +25,8 @@ type admissionState struct {
 	// hasDeferredFlow means that a flow of owners is suspended because of mustFollowSmallWrites.
 	hasDeferredFlow bool
 	overdraft       spaceOverdraft
+	// withheldDuplicates are the streams that resumeDuplicates reconsiders.
+	withheldDuplicates []*stream
 }
 
 func (o *owner) enqueueWrite(w *write) {

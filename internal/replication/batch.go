@@ -15,7 +15,8 @@ type batch struct {
 	header wire.LogBatch
 	// payload is nil while the batch has no data.
 	payload *pool.Vector
-	weight  int
+	// weight is payloadBytes plus the overhead of each entry.
+	weight, payloadBytes int
 	// message and kind are the storage of the message around header.
 	message wire.PeerMessage
 	kind    wire.PeerMessage_LogBatch
@@ -23,7 +24,7 @@ type batch struct {
 
 func (b *batch) resetBatch() *batch {
 	b.header.Commands, b.header.Fragments, b.header.Checksums = nil, b.header.Fragments[:0], b.header.Checksums[:0]
-	b.header.Origins, b.payload, b.weight = b.header.Origins[:0], nil, 0
+	b.header.Origins, b.payload, b.weight, b.payloadBytes = b.header.Origins[:0], nil, 0, 0
 	return b
 }
 
@@ -48,6 +49,7 @@ func (b *batch) appendPayload(data []byte, buffer *pool.Buffer) {
 		b.payload = pool.AllocateVector()
 	}
 	b.payload.AppendSlice(data, buffer)
+	b.payloadBytes += len(data)
 }
 
 func (b *batch) sendBatch(l *link, sentBytes uint64) {

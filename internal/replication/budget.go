@@ -74,7 +74,7 @@ func (s *stream) hasBudgetFor(sequence store.Sequence, now time.Duration) bool {
 	if sequence > o.confirmed && sequence <= o.reserved {
 		return true
 	}
-	if s.mustAwaitTurn(sequence) {
+	if s.mustAwaitTurn(sequence) || sequence > o.confirmed && !s.hasUplinkRoomFor(sequence, now) {
 		return false
 	}
 	return p.sender.flow.CanAcknowledge(flow.Write{

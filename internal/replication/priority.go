@@ -11,6 +11,7 @@ import (
 
 // updateRegionBacklogs gives each sender the backlog of its peer's region.
 func (e *Engine) updateRegionBacklogs(now time.Duration) {
+	e.admission.flow.RecordTick(e.region, now)
 	e.detectCongestedRegions(now)
 	backlogs := map[string]flow.RegionBacklog{}
 	for _, p := range e.peerList {
@@ -68,9 +69,12 @@ func (s *stream) isDelivering(now time.Duration) bool {
 }
 
 // isDeferred reports whether the stream is a witness's whose records must wait, because the standby
-// receives them too and the witness's region needs its bandwidth for other groups.
+// receives them too, and needs the uplink, or the witness's region needs its bandwidth for other groups.
 // A second remote copy is part of the link's regular load, so it has its share until that region stalls.
 func (s *stream) isDeferred(now time.Duration) bool {
+	if s.isDuplicateWithheld(now) {
+		return true
+	}
 	o, sender := s.owner, &s.peer.sender
 	mayWait := s == o.witness && (!s.isFullWitness() || sender.regionBacklog.IsStalled())
 	return mayWait && o.standby.isDelivering(now) && o.standby.end >= o.logStart &&

@@ -249,7 +249,11 @@ func (s *stream) getNextRecordBytes() int {
 // takeTurn is appendEntries, and charges the bytes to the stream's share.
 func (s *stream) takeTurn(b *batch, quantumBytes int) (hasMore bool) {
 	startWeight := b.weight
-	hasMore = s.appendEntries(b, quantumBytes)
+	if s == s.owner.witness {
+		hasMore = s.appendWitnessEntries(b, quantumBytes)
+	} else {
+		hasMore = s.appendEntries(b, quantumBytes)
+	}
 	if b.weight > startWeight {
 		sender, tenant := &s.peer.sender, s.owner.group.summary.tenant
 		cost := sender.regionShare.getCost(tenant, b.weight-startWeight)
@@ -279,6 +283,9 @@ func (s *sender) applyReply(reply *wire.LogReply) {
 	if err := reply.VisitConfirmations(func(confirmation wire.Confirmation) { e.applyConfirmation(s.peer, &confirmation, now) }); err != nil {
 		e.logger.Error("a peer sent an invalid message", "peer", s.peer.name, "error", err)
 		e.closeLink(s.link)
+	}
+	if s.peer.isRemote() {
+		e.resumeDuplicates(now)
 	}
 	if s.ready.GetItemCount() > 0 {
 		s.scheduleSend()

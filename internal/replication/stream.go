@@ -26,6 +26,8 @@ type stream struct {
 	// isStopped means that the follower refused records at stopTime.
 	isStopped, isClosed bool
 	stopTime            time.Duration
+	// isWithheld means that the stream is in admissionState.withheldDuplicates.
+	isWithheld bool
 	// retriedEnd is the follower's end at the last restart after a refusal.
 	retriedEnd store.Sequence
 	// position is the last record that was sent whole, and fragmentBytes what was sent of the next.

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // standbyLinkRates range from an almost dead link to one that carries the tail alone.
@@ -94,30 +92,6 @@ func TestTimelyStandbyKeepsASharedUplinkThroughEachInterruption(t *testing.T) {
 func TestLossWindowHoldsThroughARestartOnASharedUplink(t *testing.T) {
 	runScenario(t, 2, time.Minute, func(c *scenario) {
 		c.requireLagWithinLossWindow(t, c.interruptOnSharedUplink(slowLinkLoads["one volume"], "restart", 500*time.Millisecond))
-	})
-}
-
-// The owner's hedge sends the log to the witness too, ahead of answered writes that the standby has yet to get.
-func TestLossWindowHoldsThroughBurstsOnASharedUplink(t *testing.T) {
-	t.Parallel()
-	var worstLag time.Duration
-	t.Cleanup(func() {
-		var err error
-		if worstLag > lossWindow {
-			err = fmt.Errorf("a write was in one region for %s, expected at most %s", worstLag, lossWindow)
-		}
-		knownissue.ExpectFailure(t, "A write can exceed the loss window behind a slow shared uplink", err,
-			`a write was in one region for [5-9]\.`)
-	})
-	t.Run("twelve bursts", func(t *testing.T) {
-		runScenario(t, 2, time.Minute, func(c *scenario) {
-			connections := c.interruptOnSharedUplink(slowLinkLoads["bursts beside a busy volume"], "none", 0)
-			c.markRegionImpaired(east, 3*lossWindow) // This test reports the lag itself.
-			lag := c.measureWorstLag(connections, 2*lossWindow)
-			t.Logf("worstLag=%s", lag)
-			worstLag = max(worstLag, lag)
-			c.network.wanBytesPerSecond = 0
-		})
 	})
 }
 

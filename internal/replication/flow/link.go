@@ -19,6 +19,8 @@ type Link struct {
 	logBytesPerSecond float64
 	// batches are in flight, oldest first. The window bounds them.
 	batches []batch
+	// duplicates are the parts of batches that RecordDuplicate has described.
+	duplicates []duplicate
 	// progressTime is when confirmedBytes last grew, or when the link last ceased to be idle.
 	progressTime time.Duration
 	// confirmedSendTime is when the last confirmed batch was sent.
@@ -85,6 +87,7 @@ func (l *Link) setInFlightBytes(byteCount uint64) {
 	replaceTerm(&l.region.inFlightBytes, l.inFlightBytes, byteCount)
 	l.inFlightBytes = byteCount
 	l.region.dropFinishedBatches()
+	l.dropFinishedDuplicates()
 	l.updateArrivedBytes()
 }
 
@@ -238,6 +241,7 @@ func (l *Link) RecordConfirmation(
 		return 0, false
 	}
 	oldest, newest := l.batches[0], l.batches[batchCount-1]
+	l.region.uplink.meter.recordConfirmation(l.batches[:batchCount], l.confirmedBytes, path.RoundTrip)
 	l.batches = l.batches[batchCount:]
 	inFlightBytes := l.GetSentBytes() - confirmedBytes
 	wireBytes := max(l.wireBytes, subtractSaturating(confirmedBytes, l.savedBytes))

@@ -18,6 +18,9 @@ func (b RegionBacklog) AddGroup(lag time.Duration, isStandby bool) RegionBacklog
 	return b
 }
 
+// GetStandbyAge returns the age of the oldest write whose standby is in the region, or 0.
+func (b RegionBacklog) GetStandbyAge() time.Duration { return b.standbyAge }
+
 // ShouldYield reports whether a link must pause for the region's older writes. unsentAge is that of
 // the link's oldest exposed write that is not sent yet, or 0.
 // The busiest link would otherwise get only an equal share for the largest backlog.

@@ -38,6 +38,7 @@ type Region struct {
 	confirmedSendTime time.Duration
 	// batches starts at the oldest batch in flight on any link. The timeout of a session bounds it.
 	batches []regionBatch
+	uplink  uplinkState
 }
 
 // GetDeliveredBytes returns what all sessions have confirmed, after compression.

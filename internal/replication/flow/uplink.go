@@ -1,0 +1,175 @@
+package flow
+
+import "time"
+
+// A node's links to all other regions may share one bottleneck, its uplink. The loss window then
+// has time to carry each exposed byte once. A duplicate is log that the witness gets although the
+// standby is receiving it too, and bytes in a socket cannot be recalled. So there is one rule:
+//
+//	A duplicate is sent only if it cannot make an exposed write late, or if the standby is late.
+//
+// It cannot make a write late if all bytes fit at the lowest promised rate (hasSpareTime),
+// or if the witness's region alone delivers them in time (deliversAloneWithin). A short probe
+// measures that region's rate. journal/shared-uplink.md has the measurements.
+//
+// In this file, lag is the age of the oldest exposed write that waits for the standby's region.
+
+const (
+	// All bytes, duplicates included, must leave within spareTime at the lowest promised rate.
+	// The rest of LossWindow covers a probe and the owner's crash.
+	spareTime = 3500 * time.Millisecond
+	// A region is sufficient alone if it needs no longer than a full budget may.
+	sufficientTime = maxFallFactor * BudgetTime
+	// Further early replies need ampleTime instead, since the standby may resume and take its share.
+	ampleTime = time.Second
+	// From maxProbeLag on, a faster witness would gain less time than its probe can cost.
+	maxProbeLag = 2 * time.Second
+	// A probe has MinWindowBytes, or the standby's backlog divided by probeDivisor if that is more.
+	probeDivisor = 32
+	// The standby's sessions get at least 1/maxShareFactor of a shared bottleneck.
+	maxShareFactor = 5
+)
+
+// uplinkState is a region's state for this file's rule.
+type uplinkState struct {
+	// isLocal means that the region is the node's own, whose links do not use the uplink.
+	isLocal bool
+	// duplicateBytes is the sum of the duplicates that the region's links have in flight.
+	duplicateBytes uint64
+	meter          deliveryMeter
+}
+
+// duplicate is a part of the batch that follows the session's first startBytes.
+type duplicate struct{ startBytes, byteCount uint64 }
+
+// RecordTick is called every 100 ms. homeRegion is the node's own.
+func (n *Node) RecordTick(homeRegion string, now time.Duration) {
+	for _, region := range n.regions {
+		region.uplink.isLocal = region.name == homeRegion
+		region.uplink.meter.addMark(now)
+	}
+}
+
+// RecordDuplicate notes that the link's next batch has a duplicate of byteCount bytes.
+func (l *Link) RecordDuplicate(byteCount uint64, lag, now time.Duration) {
+	uplink := &l.region.uplink
+	l.duplicates = append(l.duplicates, duplicate{l.GetSentBytes(), byteCount})
+	uplink.duplicateBytes += byteCount
+	if uplink.meter.isProbeObsolete(lag, now) {
+		uplink.meter.startProbe(now)
+	}
+	uplink.meter.probe.sentBytes += byteCount
+}
+
+// dropFinishedDuplicates follows each change of the bytes in flight.
+func (l *Link) dropFinishedDuplicates() {
+	for len(l.duplicates) > 0 && (l.inFlightBytes == 0 || l.duplicates[0].startBytes < l.confirmedBytes) {
+		replaceTerm(&l.region.uplink.duplicateBytes, l.duplicates[0].byteCount, 0)
+		l.duplicates = l.duplicates[1:]
+	}
+}
+
+// CanSendDuplicate reports whether the link may send log that the link standby is sending too.
+func (l *Link) CanSendDuplicate(standby *Link, lag, now time.Duration) bool {
+	r, meter := l.region, &l.region.uplink.meter
+	others := r.sumOtherRegions()
+	probeBytes := max(MinWindowBytes, others.backlogBytes/probeDivisor)
+	isProbeOpen := meter.isProbeObsolete(lag, now) || meter.probe.sentBytes < probeBytes
+	if others.exposedBytes == 0 || isProbeOpen && lag < maxProbeLag || r.hasSpareTime(0, lag) {
+		return true
+	}
+	// The next measurement may reverse the decision, so only one window is in flight.
+	measuredBytes := uint64(meter.getMinRate(now) * (l.roundTrip + QueueTime).Seconds())
+	windowBytes := max(probeBytes, measuredBytes+sampleErrorBytes)
+	if r.uplink.duplicateBytes >= windowBytes {
+		return false
+	}
+	isSufficient := r.deliversAloneWithin(0, max(sufficientTime-lag, BudgetTime), now)
+	return isSufficient || standby.missesDeadline(r, lag, now)
+}
+
+// SharesUplinkWithDuplicates reports whether any link of the node has duplicates in flight.
+func (l *Link) SharesUplinkWithDuplicates() bool {
+	for _, other := range l.region.otherRegions {
+		if other.uplink.duplicateBytes > 0 {
+			return true
+		}
+	}
+	return l.region.uplink.duplicateBytes > 0
+}
+
+// CanAcknowledgeBesideDuplicates reports whether a write of writeBytes leaves in time, although the
+// link's budget omits the other regions' bytes. isDuplicate describes the write on this link.
+func (l *Link) CanAcknowledgeBesideDuplicates(writeBytes uint64, isDuplicate bool, lag, now time.Duration) bool {
+	// A silent link's last measurement may precede a fall of the bandwidth.
+	isDelivering := !l.hasLateBatch(now) && l.GetSilence(now) < l.roundTrip
+	if isDelivering && l.region.deliversAloneWithin(writeBytes, ampleTime, now) {
+		return true
+	}
+	isTimely := func(r *Region) bool {
+		return r.hasSpareTime(writeBytes, lag) ||
+			r.deliversAloneWithin(writeBytes, ampleTime, now)
+	}
+	for _, other := range l.region.otherRegions {
+		if other.uplink.duplicateBytes > 0 && !isTimely(other) {
+			return false
+		}
+	}
+	return !isDuplicate && l.region.uplink.duplicateBytes == 0 || isTimely(l.region)
+}
+
+// uplinkLoad is the sum over a set of remote regions.
+type uplinkLoad struct {
+	backlogBytes, exposedBytes uint64
+	bytesPerSecond             float64
+}
+
+func (r *Region) sumOtherRegions() (load uplinkLoad) {
+	for _, other := range r.otherRegions {
+		if !other.uplink.isLocal {
+			load.backlogBytes += other.getBacklogBytes()
+			load.exposedBytes += other.load.ExposedBytes
+			load.bytesPerSecond += other.getSustainedRate()
+		}
+	}
+	return load
+}
+
+// hasSpareTime reports whether the region's bytes in flight, addedBytes and the backlog of the
+// other regions leave in time through one bottleneck of the lowest promised rate.
+func (r *Region) hasSpareTime(addedBytes uint64, lag time.Duration) bool {
+	others := r.sumOtherRegions()
+	lowestRate := max((others.bytesPerSecond+r.getSustainedRate())/maxFallFactor, minPairRate)
+	if !r.guarantee.IsWithheld {
+		lowestRate = max(lowestRate, float64(r.guarantee.BytesPerSecond))
+	}
+	totalBytes := others.backlogBytes + r.inFlightBytes + addedBytes
+	return float64(totalBytes) <= lowestRate*(spareTime-lag).Seconds()
+}
+
+// deliversAloneWithin reports whether the region delivers the node's exposed bytes and addedBytes
+// within duration. On a shared bottleneck, its measured rate is what the standby's bytes have left.
+func (r *Region) deliversAloneWithin(addedBytes uint64, duration, now time.Duration) bool {
+	neededBytes := max(r.getBacklogBytes(), r.sumOtherRegions().exposedBytes) + addedBytes
+	return float64(neededBytes) <= r.uplink.meter.getMinRate(now)*duration.Seconds()
+}
+
+// missesDeadline reports whether the link's region will deliver its backlog too late, even with
+// the bandwidth that witnessRegion has used. The duplicates could otherwise justify themselves.
+func (l *Link) missesDeadline(witnessRegion *Region, lag, now time.Duration) bool {
+	own, witness := &l.region.uplink.meter, &witnessRegion.uplink.meter
+	markIndex := own.findOldestMark(now - lag + l.roundTrip) // The link may have been idle before.
+	if markIndex < recentMarkIndex {
+		return false
+	}
+	backlogBytes := l.region.getBacklogBytes()
+	errorBytes := max(sampleErrorBytes, backlogBytes/probeDivisor)
+	ownBytes, sampleTime := own.getSample(markIndex, now)
+	witnessBytes, _ := witness.getSample(markIndex, now)
+	recentBytes, recentTime := own.getSample(recentMarkIndex, now)
+	bytesPerSecond := min(
+		float64(ownBytes+witnessBytes+errorBytes)/sampleTime.Seconds(),
+		float64(maxShareFactor*recentBytes+errorBytes)/recentTime.Seconds(),
+	)
+	return float64(backlogBytes) > bytesPerSecond*(LossWindow-lag).Seconds()
+}

@@ -1,0 +1,37 @@
+- name: duplicates-are-not-limited
+  rule: The witness gets a duplicate only if that makes no exposed write late, or if the standby is late
+  test: TestLossWindowHoldsThroughBurstsOnASharedUplink
+  edits:
+    - file: internal/replication/priority.go
+      old: "if s.isDuplicateWithheld(now) {"
+      new: "if false && s.isDuplicateWithheld(now) {"
+- name: early-replies-omit-duplicates
+  rule: An early reply counts the duplicates on the links to other regions
+  test: TestLossWindowHoldsThroughBurstsOnASharedUplink
+  edits:
+    - file: internal/replication/duplicates.go
+      old: "if !isDuplicate && !link.SharesUplinkWithDuplicates() {"
+      new: "if true || !isDuplicate && !link.SharesUplinkWithDuplicates() {"
+- name: duplicates-have-no-window
+  rule: A wrong measurement of the witness's link costs at most one window of duplicates
+  test: TestLossWindowHoldsOnASharedUplinkThroughAStallOfTheStandby
+  edits:
+    - file: internal/replication/flow/uplink.go
+      old: "if r.uplink.duplicateBytes >= windowBytes {"
+      new: "if false && r.uplink.duplicateBytes >= windowBytes {"
+- name: sufficient-witness-gets-no-duplicates
+  rule: A witness that delivers the exposed writes in time by itself gets them
+  package: ./internal/replication/flow
+  test: TestWitnessDeliversTheBacklogOfASlowerStandby
+  edits:
+    - file: internal/replication/flow/uplink.go
+      old: "return isSufficient || "
+      new: "return false && isSufficient || "
+- name: late-standby-keeps-the-uplink
+  rule: The witness gets the exposed writes that the standby will deliver too late
+  package: ./internal/replication/flow
+  test: TestWitnessDeliversTheBacklogOfASlowerStandby
+  edits:
+    - file: internal/replication/flow/uplink.go
+      old: " || standby.missesDeadline(r, lag, now)"
+      new: ""
