@@ -2,12 +2,16 @@ package capacity
 
 // Allocator divides the free space of one store among the copies that are being built on it.
 //
-// A copy reserves all that it will add before it starts. It may count on the space of further copies,
-// which the node evicts as the data arrives, and on what lower classes have reserved, which then pause. Client writes
-// reserve nothing, and no reservation limits them. An Allocator is not safe for concurrent use.
+// A copy reserves all that it will add before it starts, if DecideRequest admits that. It may count on
+// the space of evictable data, which the node evicts as the copy arrives, and on what lower classes
+// have reserved, which then pause. Client writes reserve nothing, and no reservation limits them.
+// An Allocator is not safe for concurrent use.
 type Allocator struct {
 	getUsage      func() Usage
 	reservedBytes [ClassCount]uint64
+	// mayEvictSecondCopies applies to the next delayed remote copy while no other has a reservation.
+	mayEvictSecondCopies bool
+	delayCount           uint64
 }
 
 // NewAllocator returns an allocator without reservations. It calls getUsage for each decision.
@@ -20,71 +24,66 @@ type Reservation struct {
 	remainingBytes uint64
 }
 
-// SumReservedBytes returns what the reservations of minClass and the higher classes have yet to fill.
-func (a *Allocator) SumReservedBytes(minClass Class) (sum uint64) {
-	for _, reservedBytes := range a.reservedBytes[minClass:] {
-		sum += reservedBytes
-	}
-	return sum
-}
+// GetReservedBytes returns what the copies of class have yet to fill.
+func (a *Allocator) GetReservedBytes(class Class) uint64 { return a.reservedBytes[class] }
 
 // HasReservation reports whether a copy of class has space that it has yet to fill.
 func (a *Allocator) HasReservation(class Class) bool { return a.reservedBytes[class] > 0 }
 
-// GetReservableBytes returns the largest reservation that class would get. It is negative if the store
-// is already beyond the limit of such a reservation.
-func (a *Allocator) GetReservableBytes(class Class) int64 {
+// getUsageWithout returns the usage with all reservations but omitted, which may be nil.
+func (a *Allocator) getUsageWithout(omitted *Reservation) Usage {
 	usage := a.getUsage()
-	retainedBytes := usage.getRetainedBytes(class)
-	if class == ClassRemoteCopy && !a.HasReservation(class) {
-		// A second copy becomes evictable once its group has a remote copy. Two regions that are
-		// full of second copies would wait for each other, so one remote copy at a time takes their space.
-		retainedBytes -= min(retainedBytes, usage.SecondCopyBytes)
+	usage.ReservedBytes = a.reservedBytes
+	if omitted != nil {
+		usage.ReservedBytes[omitted.class] -= omitted.remainingBytes
 	}
-	takenBytes := retainedBytes + usage.UnappliedBytes + a.SumReservedBytes(class)
-	return int64(usage.getReservationLimitBytes(class)) - int64(takenBytes)
+	return usage
 }
 
-// ReserveBytes reserves sizeBytes for a copy of class. If they do not fit, it returns nil and the bytes
-// that are missing. A copy that adds nothing always fits.
-func (a *Allocator) ReserveBytes(class Class, sizeBytes uint64) (reservation *Reservation, missingBytes uint64) {
-	if excessBytes := int64(sizeBytes) - a.GetReservableBytes(class); sizeBytes > 0 && excessBytes > 0 {
-		return nil, uint64(excessBytes)
+// CanReserve reports whether request would be admitted in place of previous, which may be nil.
+func (a *Allocator) CanReserve(request Request, previous *Reservation) bool {
+	return DecideRequest(a.getUsageWithout(previous), request).Verdict == Admit
+}
+
+// ReserveBytes replaces previous, which may be nil, by a reservation of sizeBytes if request is
+// admitted. Otherwise it returns previous. sizeBytes exceeds request.GrowthBytes if the transfer
+// first frees a part of its space itself.
+func (a *Allocator) ReserveBytes(request Request, sizeBytes int64, previous *Reservation) (*Reservation, Decision) {
+	usage := a.getUsageWithout(previous)
+	decision := DecideRequest(usage, request)
+	if decision.Verdict == Delay && request.Class == ClassRemoteCopy {
+		a.delayCount++
+		request.MayEvictSecondCopies = a.mayEvictSecondCopies && usage.ReservedBytes[ClassRemoteCopy] == 0
+		decision = DecideRequest(usage, request)
+		a.mayEvictSecondCopies = a.mayEvictSecondCopies && decision.Verdict != Admit
 	}
-	return a.AddReservation(class, sizeBytes), 0
+	if decision.Verdict != Admit {
+		return previous, decision
+	}
+	previous.ReleaseBytes()
+	reservation := &Reservation{allocator: a, class: request.Class, remainingBytes: uint64(max(sizeBytes, 0))}
+	a.reservedBytes[request.Class] += reservation.remainingBytes
+	return reservation, decision
 }
 
-// AddReservation is ReserveBytes without a check, for a transfer that has compared its result with
-// the free space. It may first free a part of sizeBytes itself.
-func (a *Allocator) AddReservation(class Class, sizeBytes uint64) *Reservation {
-	a.reservedBytes[class] += sizeBytes
-	return &Reservation{allocator: a, class: class, remainingBytes: sizeBytes}
-}
+// GetDelayCount returns how often a reservation of ClassRemoteCopy has been delayed.
+func (a *Allocator) GetDelayCount() uint64 { return a.delayCount }
 
-// GetFetchableBytes is GetReservableBytes for a recovery's fetch, whose limit the controller chooses.
-func (a *Allocator) GetFetchableBytes(limit Percent) int64 {
-	usage := a.getUsage()
-	takenBytes := usage.getRetainedBytes(ClassOwner) + usage.UnappliedBytes + a.SumReservedBytes(ClassOwner)
-	return int64(limit.GetBytes(usage.UsableBytes)) - int64(takenBytes)
-}
+// PermitSecondCopyEviction lets one delayed remote copy count on the space of second copies, or
+// withdraws that permission. Regions that are full of second copies would wait for each other.
+func (a *Allocator) PermitSecondCopyEviction(isPermitted bool) { a.mayEvictSecondCopies = isPermitted }
 
 // GetWritableBytes returns what the copies of class may insert now. It is 0 while client writes or a
 // higher class have taken their space, and until an eviction has freed it.
 func (a *Allocator) GetWritableBytes(class Class) uint64 {
-	usage := a.getUsage()
-	return usage.GetFreeBytes(class, usage.LiveBytes+usage.UnappliedBytes+a.SumReservedBytes(class+1))
-}
-
-// GetExcessBytes returns how much of its further copies the node should evict. They give way to all
-// other data, but only once it arrives: a reservation is an upper bound, and can be many times too large.
-// settledBytes are the live bytes without those that are about to be freed.
-func (a *Allocator) GetExcessBytes(settledBytes uint64) uint64 {
-	return settledBytes - min(settledBytes, EvictionLimit.GetBytes(a.getUsage().UsableBytes))
+	usage := a.getUsageWithout(nil)
+	return usage.GetFreeBytes(class, usage.LiveBytes+usage.UnappliedBytes+usage.sumReservedBytes(class+1))
 }
 
 // NeedsExactUsage reports whether the overwritten blocks among liveBytes could decide on a copy.
 func (a *Allocator) NeedsExactUsage(liveBytes uint64) bool {
-	return liveBytes+a.SumReservedBytes(ClassFurtherCopy+1) > ExactUsageLimit.GetBytes(a.getUsage().UsableBytes)
+	usage := a.getUsageWithout(nil)
+	return liveBytes+usage.sumReservedBytes(ClassFurtherCopy+1) > ExactUsageLimit.GetBytes(usage.UsableBytes)
 }
 
 // GetRemainingBytes returns what the copy has yet to fill.

@@ -33,12 +33,13 @@ type Usage struct {
 	LiveBytes, UnappliedBytes uint64
 	// These are parts of LiveBytes. StandbyBytes includes every remote copy.
 	OwnerBytes, StandbyBytes, WitnessBytes uint64
-	// FurtherCopyBytes is the part of LiveBytes that has ClassFurtherCopy.
-	FurtherCopyBytes uint64
-	// SecondCopyBytes is the part that has ClassSecondCopy.
-	SecondCopyBytes uint64
-	// RebuiltStandbyBytes is the standbys that the node can evict. It does so for no new copy.
-	RebuiltStandbyBytes uint64
+	// EvictableBytes are the parts of LiveBytes that the node can evict.
+	EvictableBytes [KindCount]uint64
+	// FreeingBytes is the size of the evicted data that is not wholly free yet. TransientBytes is
+	// the part of LiveBytes that is about to be freed, for that reason or another.
+	FreeingBytes, TransientBytes uint64
+	// ReservedBytes is what the copies of each class have yet to add.
+	ReservedBytes [ClassCount]uint64
 	// KeptRebuiltBytes is the rebuilt standbys that the node may not evict.
 	KeptRebuiltBytes uint64
 }
@@ -63,7 +64,7 @@ func (u Usage) GetLimitBytes(class Class) uint64 {
 		return min(limitBytes, u.GetLimitBytes(ClassStandby))
 	case ClassStandby:
 		// Rebuilt standbys are evicted only at FollowerLimit, and writes continue meanwhile.
-		limitBytes := FollowerLimit.GetBytes(u.UsableBytes) + u.RebuiltStandbyBytes
+		limitBytes := FollowerLimit.GetBytes(u.UsableBytes) + u.EvictableBytes[KindRebuiltCopy]
 		return min(max(limitBytes, u.OwnerBytes+reserveBytes), maxBytes)
 	case ClassOwner:
 		unusedReserveBytes := reserveBytes - min(reserveBytes, u.StandbyBytes+u.WitnessBytes)
@@ -73,33 +74,6 @@ func (u Usage) GetLimitBytes(class Class) uint64 {
 	default:
 		panic(fmt.Sprintf("capacity: class=%d is not below %d", class, ClassCount))
 	}
-}
-
-// getReservationLimitBytes returns the live bytes that a reservation of class may plan to reach.
-// For a new copy that is the fill at which evictions start. The controller plans for a lower one.
-func (u Usage) getReservationLimitBytes(class Class) uint64 {
-	switch class {
-	case ClassFurtherCopy, ClassSecondCopy:
-		return EvictionLimit.GetBytes(u.UsableBytes)
-	case ClassRemoteCopy:
-		return RefusalLimit.GetBytes(u.UsableBytes)
-	case ClassOwner:
-		return OwnerLimit.GetBytes(u.UsableBytes)
-	}
-	u.RebuiltStandbyBytes = 0 // getRetainedBytes has omitted them.
-	return u.GetLimitBytes(class)
-}
-
-// getRetainedBytes returns the live bytes that the node would not evict for class.
-func (u Usage) getRetainedBytes(class Class) uint64 {
-	var evictableBytes uint64
-	if class > ClassFurtherCopy {
-		evictableBytes += u.FurtherCopyBytes
-	}
-	if class > ClassSecondCopy {
-		evictableBytes += u.SecondCopyBytes + u.RebuiltStandbyBytes
-	}
-	return u.LiveBytes - min(u.LiveBytes, evictableBytes)
 }
 
 // GetFreeBytes returns what class may add to a store that holds liveBytes.

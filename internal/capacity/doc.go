@@ -8,18 +8,24 @@ package capacity
 // log for a standby that is away for under 30 s. A copy that must stay counts as ordinary data, so
 // new data can get `ENOSPC` beside it.
 //
-//   - 87%. Role on that node: Mirror of a volume with a complete, reachable standby, compared if
-//     its region has failed. Effect: The node drops those mirrors' full copies. If that is not
-//     enough, its own volumes may move too.
+// A node evicts in the order of Kind, and each kind only for the excess that the earlier ones leave:
+//
+//   - 70%: the drills on its witnesses.
+//   - 87%: the mirrors' copies of volumes with a complete, reachable standby, compared if its region
+//     has failed. If that is not enough, its own volumes may move too.
+//   - 88%: witnesses' full copies, one every 3 s, while their standbys are complete. Those volumes
+//     are `degraded`. A synchronous volume's copy stays, and its new data is refused like a standby's.
+//   - 89%: the drills of groups that have been written since, first the one that retains most.
+//   - 89%: any other mirror's copy, but only while it hears the owner and the owner awaits no block
+//     from it for a repair.
+//   - 94%: the incomplete copy of a standby that is being rebuilt while the former one is
+//     unreachable. If the node's other data alone exceeds 88%, it does so from 89%. It keeps the copy
+//     while the owner is silent, and once another remote replica's disk is lost.
+//
+// The other limits are:
+//
 //   - 88%. Role on that node: New standby. Effect: A drain, move or rebuild that would exceed this
 //     waits, and `status` says so.
-//   - 88%. Role on that node: Witness with a full copy. Effect: The node drops such copies, one
-//     every 3 s, while their standbys are complete. Those volumes are `degraded`. A synchronous
-//     volume's copy stays, and its new data is refused like a standby's.
-//   - 89%. Role on that node: Any other mirror. Effect: The node drops its full copy, but only
-//     while it hears the owner and the owner awaits no block from it for a repair.
-//   - 89%. Role on that node: Drill. Effect: The node closes the drills of groups that have been
-//     written since, first the one that retains most.
 //   - 90%. Role on that node: Replica that is being verified. Effect: The verification of a group
 //     that has been written since ends with an error. One that began above 87% may add 3 points, up
 //     to 97%, and always 1 point.
@@ -32,10 +38,6 @@ package capacity
 //     rebuilt standbys, up to 97%.
 //   - 91%. Role on that node: Any. Effect: New data of the fastest-growing tenant starts to be
 //     refused.
-//   - 94%. Role on that node: Standby that is being rebuilt while the former one is unreachable.
-//     Effect: The node drops the incomplete copy. If the node's other data alone exceeds 88%, it
-//     does so from 89%. It keeps the copy while the owner is silent, and once another remote
-//     replica's disk is lost. A complete copy always stays.
 //   - 94%. Role on that node: Standby. Effect: New data fails with `ENOSPC`, unless the whole
 //     volume fits in its witness. All writes then go to the witness, and the volume is `degraded`
 //     until the standby has space, or is replaced after `rebuild_delay`.
@@ -46,6 +48,10 @@ package capacity
 // another. A witness whose log has grown during an outage can complete it to a copy up to 90%. The
 // reservation limits other copies, and never a write. Mirrors' copies give way only as the data
 // arrives.
+//
+// Beside second copies, a first remote copy may fill a node only to 88%, and otherwise waits for
+// other rebuilds to turn those into third copies. Once no node has built a remote copy for 3 s,
+// each waiting node may evict second copies for one remote copy (placement.RebuildStall).
 //
 // 3% of a node is reserved for standbys and witnesses. Its own volumes therefore stop once they
 // alone take 94%. On a node that other data has filled, witnesses can go on to 94%, and standbys to

@@ -1,5 +1,6 @@
 // Package capacity allocates the space of a node's store. It defines every fill threshold, the classes
-// of data, and the Allocator from which each copy reserves its space. It does no I/O.
+// of data, the rule that admits a transfer (DecideRequest), the order of evictions (SelectEvictions),
+// and the Allocator from which each copy reserves its space. It does no I/O.
 package capacity
 
 // Percent is a part of a byte count. A threshold is a part of a store's usable bytes.

@@ -114,6 +114,7 @@ func (e *Engine) synchronizeNode(request *wire.SynchronizeRequest, formatVersion
 		}
 	}
 	e.applyReadLease(request.ReadLease)
+	e.applyEvictionPermission(request.MayEvictSecondCopies)
 	e.repairPreemption = repairPreemption{request.LateRegions, e.getTime() + repairPreemptionTime}
 	e.health.isReadLimitRequested = e.health.isReadLimitRequested || request.MeasuresReadLimit
 	e.stop.isPermitted, e.stop.lastPollTime = request.MayStop, e.getTime()

@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/eventloop"
@@ -10,58 +11,60 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// A drill retains each block that its group overwrites. Those blocks are optional data, so a node
-// closes its drills at the limit of optional copies, which is below every limit of a write.
+// A drill retains each block that its group overwrites. A node closes its drills below every limit
+// of a write.
 
 func (g *group) hasDrill() bool {
 	return g.findTemporaryPin(func(pin *temporaryPin) bool { return pin.drillID != 0 }) != nil
 }
 
 func (g *group) trackDrills() {
-	if s := &g.engine.classSpace; !slices.Contains(s.drillGroups, g) {
-		s.drillGroups = append(s.drillGroups, g)
+	if v := &g.engine.evictor; !slices.Contains(v.drillGroups, g) {
+		v.drillGroups = append(v.drillGroups, g)
 	}
 }
 
-type evictableDrill struct {
-	group         *group
-	pin           *temporaryPin
-	retainedBytes uint64
-}
-
-// listEvictableDrills omits the drills at the end of their replica, which retain nothing.
-func (e *Engine) listEvictableDrills() (drills []evictableDrill) {
-	s := &e.classSpace
-	s.drillGroups = slices.DeleteFunc(s.drillGroups, func(g *group) bool { return e.groups[g.id] != g || !g.hasDrill() })
-	for _, g := range s.drillGroups {
+// appendDrills omits the drills at the end of their replica, which retain nothing.
+func (e *Engine) appendDrills(candidates []evictionCandidate, now time.Duration) []evictionCandidate {
+	v := &e.evictor
+	v.drillGroups = slices.DeleteFunc(v.drillGroups, func(g *group) bool { return e.groups[g.id] != g || !g.hasDrill() })
+	for _, g := range v.drillGroups {
 		for _, pin := range g.temporaryPins {
-			if pin.drillID != 0 && g.end > pin.Sequence {
-				drills = append(drills, evictableDrill{group: g, pin: pin})
+			if pin.drillID == 0 || g.end <= pin.Sequence {
+				continue
 			}
+			candidate := evictionCandidate{
+				Kind: capacity.KindDrill, SizeBytes: v.drillBytes[pin], IsUndecided: !v.hasRecentSizes(now),
+				Item: evictionItem{group: g, pin: pin, evictData: evictDrill},
+			}
+			if g.membership.GetLoadRole() == wire.Role_ROLE_WITNESS {
+				candidate.Kind, candidate.IsUndecided = capacity.KindWitnessDrill, false
+			}
+			candidates = append(candidates, candidate)
 		}
 	}
-	return drills
+	return candidates
 }
 
-// measureDrills returns the evictable drills in descending order of retainedBytes. A block that
-// several drills retain counts for each, and one that a snapshot retains for none.
-func (e *Engine) measureDrills(task *eventloop.Task) []evictableDrill {
-	drills := e.listEvictableDrills()
-	for index, drill := range drills {
-		g, volumes := drill.group, drill.pin.drillRecord.GetVolumes()
-		snapshotPins := g.listSnapshotPins()
+// measureDrills returns what each evictable drill retains. A block that several drills retain
+// counts for each, and one that a snapshot retains for none.
+func (e *Engine) measureDrills(task *eventloop.Task) map[*temporaryPin]uint64 {
+	drillBytes := map[*temporaryPin]uint64{}
+	for _, drill := range e.appendDrills(nil, e.getTime()) {
+		g, pin := drill.Item.group, drill.Item.pin
+		volumes, snapshotPins := pin.drillRecord.GetVolumes(), g.listSnapshotPins()
 		var err error
 		task.RunBlocking(func() {
 			for _, volume := range volumes {
-				pinnedBytes, volumeError := e.store.EstimatePinnedBytes(g.id, store.VolumeID(volume.Id), drill.pin.Sequence, snapshotPins)
-				drills[index].retainedBytes += pinnedBytes
+				id := store.VolumeID(volume.Id)
+				pinnedBytes, volumeError := e.store.EstimatePinnedBytes(g.id, id, pin.Sequence, snapshotPins)
+				drillBytes[pin] += pinnedBytes
 				err = cmp.Or(err, volumeError)
 			}
 		})
 		_ = e.checkStoreError(err) // After any other error, the order is only less exact.
 	}
-	slices.SortStableFunc(drills, func(a, b evictableDrill) int { return cmp.Compare(b.retainedBytes, a.retainedBytes) })
-	return drills
+	return drillBytes
 }
 
 // listSnapshotPins returns a sorted list.
@@ -73,18 +76,8 @@ func (g *group) listSnapshotPins() (sequences []store.Sequence) {
 	return sequences
 }
 
-// evictWitnessDrills applies a lower limit than a standby's. The controller replaces the witness of a
-// nearly full node by an empty one, although it may have the only remote copy.
-func (e *Engine) evictWitnessDrills() {
-	for _, drill := range e.listEvictableDrills() {
-		isWitness := drill.group.membership.GetLoadRole() == wire.Role_ROLE_WITNESS
-		if usage := e.store.GetUsage(); isWitness && usage.LiveBytes > capacity.PlacementLimit.GetBytes(usage.UsableBytes) {
-			drill.group.evictDrill(drill.pin)
-		}
-	}
-}
-
-func (g *group) evictDrill(drill *temporaryPin) {
-	g.engine.logger.Warn("closed a drill, because writes need its space", "group", g.id, "sequence", drill.Sequence)
-	g.removeTemporaryPin(drill)
+func evictDrill(item evictionItem) {
+	g := item.group
+	g.engine.logger.Warn("closed a drill, because writes need its space", "group", g.id, "sequence", item.pin.Sequence)
+	g.removeTemporaryPin(item.pin)
 }

@@ -137,6 +137,8 @@ type Engine struct {
 	spaceQueue       spaceQueue
 	classSpace       classSpace
 	allocator        *capacity.Allocator
+	evictor          evictor
+	copyStall        copyStall
 	growth           nodeGrowth
 	usage            nodeUsage
 	commit           commitState
@@ -289,7 +291,9 @@ func (e *Engine) runTick() {
 		}
 		e.tickOwners(now)
 		e.requestForks(now)
-		e.maintainMirrors(now)
+		e.runEvictions(now)
+		e.tickMirrors()
+		e.updateCopyStall(now)
 		e.attachLateBases()
 		e.transfers.AdvanceBackfills()
 		e.advanceRelays(now)

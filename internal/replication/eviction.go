@@ -1,190 +1,143 @@
 package replication
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/eventloop"
-	"github.com/epochvol/epochvol/internal/store"
-	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// A standby that is rebuilt while the former one is unreachable is an optional copy. When its node
-// fills up before that first copy is complete, it drops what it has backfilled, and keeps the log that
-// it would have held as a witness. A complete copy stays, since nothing proves that the former
-// standby's disk still exists.
-//
-// Its confirmations say that it is optional. Until one no longer does, the owner releases no
-// witness and the coordinator drops no retired follower, so those still hold the dropped prefix,
-// and the former standby needs only the changes when it returns.
-// Once any remote store has lost data, the copy is no longer optional.
+// At each tick the node lists all that it may evict, and capacity.SelectEvictions picks from that
+// list. The same list is what reservations count on, and what writes wait for instead of failing.
 
-type optionalCopies struct {
-	// optionalGroups is in the order in which the copies began. A tick removes the obsolete entries.
-	optionalGroups []*group
-	// drillGroups includes each group that has a drill.
-	drillGroups                                            []*group
-	hasEvictableCopy, hasEvictableDrill, isEvictionRunning bool
-	// These are the results of measureOptionalData.
-	drillBytes, optionalCopyBytes uint64
-	// evictionWaitTime is for how long isEvicting has held without a break.
-	evictionWaitTime time.Duration
+// candidateSources append the candidates of one or two kinds each.
+var candidateSources = [...]func(*Engine, []evictionCandidate, time.Duration) []evictionCandidate{
+	(*Engine).appendDrills, (*Engine).appendMirrorCopies, (*Engine).appendWitnessCopies, (*Engine).appendRebuiltCopies,
 }
 
-// reconcileOptionalCopy follows the record. The optional part is the first hole of an empty standby.
-func (g *group) reconcileOptionalCopy() {
-	previous, holes := g.metadata.OptionalCopy, g.metadata.Holes
-	switch {
-	case !g.isStandby() || g.membership.ReplacedNode == "":
-		g.metadata.OptionalCopy = nil
-	case previous == nil && len(holes) > 0 && holes[0].Start == 0:
-		g.metadata.OptionalCopy = &wire.OptionalCopy{End: holes[0].End}
-	}
-	if g.metadata.OptionalCopy != previous {
-		g.saveMetadata()
-		g.scheduleConfirmation()
-	}
-	if s := &g.engine.classSpace; g.hasOptionalData() && !slices.Contains(s.optionalGroups, g) {
-		s.optionalGroups = append(s.optionalGroups, g)
-	}
+const (
+	// freeingDelay is the time that the store gets to start freeing evicted data.
+	freeingDelay = time.Second
+	// maxSizeAge is for how long the size of a drill or an incomplete copy may decide an eviction.
+	maxSizeAge = 2 * tickInterval
+)
+
+type evictionCandidate = capacity.Candidate[evictionItem]
+
+type evictionItem struct {
+	group *group
+	// pin is nil unless the item is a drill.
+	pin *temporaryPin
+	// evictData is nil if only the controller can evict the item.
+	evictData func(evictionItem)
 }
 
-// retainWitnessLog excludes the sequences after start from a complete optional copy. The witness that
-// holds them can then be released, instead of storing them a second time for the whole outage.
-func (g *group) retainWitnessLog(start uint64) {
-	if g.hasOptionalData() && len(g.metadata.Holes) == 0 && start < g.metadata.OptionalCopy.End {
-		g.metadata.OptionalCopy = &wire.OptionalCopy{End: start}
-		g.saveMetadata()
-		g.scheduleConfirmation()
-	}
+// evictor is the state of the node's evictions.
+type evictor struct {
+	// candidates is the last list, and evictableBytes and hasKind describe it.
+	candidates     []evictionCandidate
+	evictableBytes [capacity.KindCount]uint64
+	hasKind        [capacity.KindCount]bool
+	// mirrorCopyBytes also includes the mirrors' copies that are no candidates at present.
+	mirrorCopyBytes uint64
+
+	// freeingCount evicted items of freeingBytes are not free yet.
+	freeingCount    int
+	freeingBytes    uint64
+	freeingDeadline time.Duration
+	// reliefTime is when the live bytes last left the rebuilt copies within their limit.
+	reliefTime time.Duration
+
+	// isMeasured is false from the start of the process until the first measurement of the copies.
+	isMeasured          bool
+	nextMeasurementTime time.Duration
+	// sizeExpiry is maxSizeAge after the last measureGrowingCandidates.
+	sizeExpiry            time.Duration
+	isMeasuringCandidates bool
+
+	// drillGroups includes each group that has a drill, and rebuiltGroups each that has optional data.
+	drillGroups, rebuiltGroups []*group
+	drillBytes                 map[*temporaryPin]uint64
+	witnesses                  witnessEviction
 }
 
-func (g *group) hasOptionalData() bool {
-	return g.metadata.OptionalCopy.GetEnd() > 0 && !g.metadata.OptionalCopy.IsEvicted
-}
+func (v *evictor) hasRecentSizes(now time.Duration) bool { return now < v.sizeExpiry }
 
-func (g *group) isCopyEvictable() bool { return g.canDiscard(discardRebuiltCopy) }
-
-// findEvictableCopy returns the newest optional copy, which is likely to be the furthest from completion, or nil.
-func (e *Engine) findEvictableCopy() *group {
-	s := &e.classSpace
-	s.optionalGroups = slices.DeleteFunc(s.optionalGroups, func(g *group) bool {
-		return !g.hasOptionalData()
-	})
-	for _, g := range slices.Backward(s.optionalGroups) {
-		if g.isCopyEvictable() {
-			return g
+// runEvictions evicts the store's excess.
+func (e *Engine) runEvictions(now time.Duration) {
+	v := &e.evictor
+	e.listCandidates(now)
+	usage := e.getSpaceUsage()
+	selected := capacity.SelectEvictions(usage, e.updateFill(usage, now), v.candidates)
+	v.witnesses.isRequested = false
+	for _, candidate := range selected {
+		switch {
+		case candidate.IsUndecided:
+			e.startCandidateMeasurement(now)
+		case candidate.Item.evictData == nil:
+			v.witnesses.isRequested = candidate.Item.group.holdsRemoteCopy()
+		default:
+			e.evictCandidate(candidate, now)
 		}
 	}
-	return nil
+	if len(selected) > 0 {
+		e.listCandidates(now)
+	}
+	e.startCopyMeasurement(now)
 }
 
-// measureOptionalData measures the evictable drills and optional copies. It omits what it cannot read.
-func (e *Engine) measureOptionalData(task *eventloop.Task) {
-	s := &e.classSpace
-	copies := slices.DeleteFunc(slices.Clone(s.optionalGroups), func(g *group) bool { return !g.isCopyEvictable() })
-	copyBytes, _ := e.estimateDataBytes(task, copies)
-	drills := e.measureDrills(task)
-	s.drillBytes, s.optionalCopyBytes = 0, 0
-	for _, dataBytes := range copyBytes {
-		s.optionalCopyBytes += dataBytes
+func (e *Engine) listCandidates(now time.Duration) {
+	v := &e.evictor
+	clear(v.candidates)
+	v.candidates = v.candidates[:0]
+	for _, appendCandidates := range candidateSources {
+		v.candidates = appendCandidates(e, v.candidates, now)
 	}
-	for _, drill := range drills {
-		s.drillBytes += drill.retainedBytes
+	clear(v.evictableBytes[:])
+	clear(v.hasKind[:])
+	for _, candidate := range v.candidates {
+		v.evictableBytes[candidate.Kind] += candidate.SizeBytes
+		v.hasKind[candidate.Kind] = true
 	}
+	v.mirrorCopyBytes = e.sumMirrorCopyBytes()
 }
 
-// isEvicting reports whether space is about to be freed, so that a write should wait and not fail.
-// Either the transient bytes are freed, or an eviction follows.
-func (e *Engine) isEvicting() bool {
-	s := &e.classSpace
-	hasEvictableData := s.hasEvictableCopy || s.hasEvictableDrill
-	return s.isEvictionRunning || hasEvictableData && e.exceedsEvictionLimit(e.store.GetUsage().LiveBytes)
+// updateFill counts the transient bytes as settled once writes have waited maxLogShortage for them.
+// A record that is not in the index can stay transient until its owner sends more, and that owner
+// may be waiting for the eviction of a rebuilt copy.
+func (e *Engine) updateFill(usage capacity.Usage, now time.Duration) capacity.Fill {
+	v := &e.evictor
+	fill := capacity.Fill{LiveBytes: usage.LiveBytes}
+	fill.SettledBytes, fill.LastingBytes = e.getSettledBytes(), e.getLastingBytes(now)
+	if !e.mayEvictKind(usage, usage.LiveBytes, capacity.KindRebuiltCopy) {
+		v.reliefTime = now
+	}
+	if now-v.reliefTime > maxLogShortage {
+		fill.SettledBytes = usage.LiveBytes
+	}
+	return fill
 }
 
-// mustEvictOptionalData reports whether writes need more space than the mirrors' copies and the
-// transient bytes can free. Those count for at most maxLogShortage: a record that is not in the index
-// can stay transient until its owner sends more, and that owner may be waiting for this eviction.
-func (e *Engine) mustEvictOptionalData() bool {
-	if e.classSpace.evictionWaitTime > maxLogShortage {
-		return e.exceedsEvictionLimit(e.store.GetUsage().LiveBytes)
-	}
-	return e.exceedsEvictionLimit(e.getSettledBytes())
+// mayEvictKind reports whether the node evicts some of kind unless a part of fillBytes is freed first.
+func (e *Engine) mayEvictKind(usage capacity.Usage, fillBytes uint64, kind capacity.Kind) bool {
+	fill := capacity.Fill{LiveBytes: fillBytes, SettledBytes: fillBytes, LastingBytes: fillBytes}
+	return e.evictor.hasKind[kind] && usage.GetExcessBytes(fill, kind) > 0
 }
 
-func (e *Engine) exceedsEvictionLimit(sizeBytes uint64) bool {
-	switch {
-	case e.classSpace.hasEvictableDrill: // It gives way before a mirror's copy.
-		return sizeBytes > capacity.LastResortLimit.GetBytes(e.store.GetUsableBytes())+e.mirrors.freeingBytes
-	case e.isShortOnlyForOptionalCopies():
-		return !e.isWithinLimit(sizeBytes, capacity.FollowerLimit)
-	}
-	return !e.isWithinLimit(sizeBytes, capacity.LastResortLimit)
-}
-
-// isShortOnlyForOptionalCopies reports whether their eviction would end any shortage. The node then
-// refuses no growth, and keeps them for as long as it can, since they may yet be completed.
-func (e *Engine) isShortOnlyForOptionalCopies() bool {
-	copyBytes, settledBytes := e.classSpace.optionalCopyBytes, e.getSettledBytes()
-	return copyBytes > 0 && !isShortOfSpace(settledBytes-min(settledBytes, copyBytes), e.store.GetUsableBytes())
-}
-
-// startEviction closes drills and then drops optional copies, one after another, until the store is below their limit.
-func (e *Engine) startEviction() {
-	s := &e.classSpace
-	e.evictWitnessDrills()
-	s.hasEvictableDrill = len(e.listEvictableDrills()) > 0
-	s.hasEvictableCopy = e.findEvictableCopy() != nil
-	if !s.hasEvictableDrill {
-		s.drillBytes = 0
-	}
-	if !s.hasEvictableCopy {
-		s.optionalCopyBytes = 0
-	}
-	if !e.isEvicting() {
-		s.evictionWaitTime = 0
-		return
-	}
-	s.evictionWaitTime += tickInterval
-	if s.isEvictionRunning || !e.mustEvictOptionalData() {
-		return
-	}
-	s.isEvictionRunning = true
+func (e *Engine) evictCandidate(candidate evictionCandidate, now time.Duration) {
+	v := &e.evictor
+	candidate.Item.evictData(candidate.Item)
+	v.freeingCount++
+	v.freeingBytes += candidate.SizeBytes
+	v.freeingDeadline = now + freeingDelay
 	e.scheduler.SpawnTask(func(task *eventloop.Task) {
-		defer func() { s.isEvictionRunning = false }()
-		e.measureOptionalData(task)
-		for e.mustEvictOptionalData() {
-			var g *group
-			if drills := e.measureDrills(task); len(drills) > 0 {
-				g = drills[0].group
-				g.evictDrill(drills[0].pin)
-			} else if g = e.findEvictableCopy(); g != nil {
-				g.evictCopy()
-			}
-			if g == nil || e.checkStoreError(g.freeEvictedVersions(task)) != nil {
-				return
-			}
-			e.measureOptionalData(task)
-		}
+		err := candidate.Item.group.freeEvictedVersions(task)
+		_ = e.checkStoreError(err) // After an error, maintenance frees the rest.
+		v.freeingCount--
+		v.freeingBytes -= candidate.SizeBytes
 	})
-}
-
-// evictCopy drops the optional part of the replica.
-func (g *group) evictCopy() {
-	e, end := g.engine, g.metadata.OptionalCopy.End
-	e.logger.Warn("writes need the space of a rebuilt standby, which becomes a witness again",
-		"group", g.id, "dropped_through", end)
-	permit := g.requestDiscard(discardRebuiltCopy)
-	g.temporaryPins, g.metadata.Holes = nil, nil
-	g.metadata.OptionalCopy = &wire.OptionalCopy{End: end, IsEvicted: true}
-	g.saveMetadata()
-	permit.dropPrefix(store.Sequence(end))
-	g.changeCount++
-	g.applyPins()
-	g.reconcileHoles()
-	g.closeInvalidHandles()
-	g.scheduleConfirmation()
 }
 
 // freeEvictedVersions returns once the live bytes no longer include what the replica has released.
@@ -193,4 +146,78 @@ func (g *group) freeEvictedVersions(task *eventloop.Task) (err error) {
 		task.RunBlocking(func() { isDone, err = g.engine.store.FreeDroppedVersions(g.id) })
 	}
 	return err
+}
+
+// isFreeingSpace reports whether evictable or transient data is giving way, so that a write should
+// wait and not fail.
+func (e *Engine) isFreeingSpace() bool {
+	v, claimedBytes := &e.evictor, e.store.GetClaimedBytes()
+	switch {
+	case e.isShortageTransient():
+		return true
+	case claimedBytes <= capacity.EvictionLimit.GetBytes(e.store.GetUsableBytes()):
+		return false
+	case v.freeingCount > 0, e.getTime() < v.freeingDeadline, e.areMirrorCopiesUnmeasured():
+		return true
+	}
+	usage := e.getSpaceUsage()
+	for kind := range capacity.KindCount {
+		if e.mayEvictKind(usage, claimedBytes, kind) {
+			return true
+		}
+	}
+	return false
+}
+
+func (e *Engine) isShortOnlyForRebuiltCopies() bool {
+	return e.evictor.hasKind[capacity.KindRebuiltCopy] &&
+		e.getSpaceUsage().IsShortOnlyForRebuiltCopies(capacity.Fill{SettledBytes: e.getSettledBytes()})
+}
+
+// startCopyMeasurement measures the copies that can become candidates, once in each loadInterval.
+func (e *Engine) startCopyMeasurement(now time.Duration) {
+	v, index := &e.evictor, e.getRoleIndex()
+	mirrors := index.mirrors
+	v.isMeasured = v.isMeasured || len(mirrors) == 0
+	if now < v.nextMeasurementTime || len(mirrors)+len(index.evictableWitnesses)+len(v.rebuiltGroups) == 0 {
+		return
+	}
+	v.nextMeasurementTime = math.MaxInt64
+	copies := slices.Concat(mirrors, index.evictableWitnesses, v.rebuiltGroups)
+	e.scheduler.SpawnTask(func(task *eventloop.Task) {
+		dataBytes, err := e.estimateDataBytes(task, copies)
+		v.nextMeasurementTime = now + loadInterval
+		if err != nil {
+			return
+		}
+		for index, g := range mirrors {
+			g.mirrorCopy.sizeBytes = dataBytes[index]
+		}
+		v.isMeasured = true
+		e.listCandidates(e.getTime())
+	})
+}
+
+func (e *Engine) startCandidateMeasurement(now time.Duration) {
+	v := &e.evictor
+	hasGrowingCandidate := v.hasKind[capacity.KindDrill] || v.hasKind[capacity.KindRebuiltCopy]
+	if !hasGrowingCandidate || v.isMeasuringCandidates || v.hasRecentSizes(now) {
+		return
+	}
+	v.isMeasuringCandidates = true
+	e.scheduler.SpawnTask(func(task *eventloop.Task) {
+		e.measureGrowingCandidates(task)
+		v.isMeasuringCandidates = false
+		if e.IsReady() { // The next tick of a busy loop may come after sizeExpiry.
+			e.runEvictions(e.getTime())
+		}
+	})
+}
+
+// measureGrowingCandidates measures the drills and the rebuilt copies. It omits what it cannot read.
+func (e *Engine) measureGrowingCandidates(task *eventloop.Task) {
+	_, _ = e.estimateDataBytes(task, e.listEvictableRebuiltCopies())
+	e.evictor.drillBytes = e.measureDrills(task)
+	e.evictor.sizeExpiry = e.getTime() + maxSizeAge
+	e.listCandidates(e.getTime())
 }

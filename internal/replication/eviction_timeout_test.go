@@ -2,6 +2,7 @@ package replication
 
 import (
 	"testing"
+	"time"
 
 	"github.com/epochvol/epochvol/internal/capacity"
 )
@@ -12,20 +13,19 @@ func TestTransientBytesDelayAnEvictionForLimitedTime(t *testing.T) {
 	e, s := m.engine, &m.engine.classSpace
 	liveBytes := e.store.GetUsage().LiveBytes
 	s.transient = transientSpace{liveBytes: liveBytes, transientBytes: liveBytes / 10}
-	advanceTicks := func(isEvicting bool, tickCount int) {
-		s.isEvictionRunning = isEvicting
-		for range tickCount {
-			e.startEviction()
-		}
+	e.evictor.hasKind[capacity.KindRebuiltCopy] = true
+	isEvictionDue := func(usage capacity.Usage, now time.Duration) bool {
+		return usage.GetExcessBytes(e.updateFill(usage, now), capacity.KindRebuiltCopy) > 0
 	}
-	const timeoutTickCount = int(maxLogShortage / tickInterval)
-	if advanceTicks(true, timeoutTickCount); e.mustEvictOptionalData() {
+	usage := e.getSpaceUsage()
+	if isEvictionDue(usage, maxLogShortage) {
 		t.Error("the eviction is due before the timeout")
 	}
-	if advanceTicks(true, 1); !e.mustEvictOptionalData() {
+	if !isEvictionDue(usage, maxLogShortage+tickInterval) {
 		t.Error("the transient bytes still delay the eviction after the timeout")
 	}
-	if advanceTicks(false, 1); e.mustEvictOptionalData() {
+	e.updateFill(capacity.Usage{UsableBytes: usage.UsableBytes}, maxLogShortage+2*tickInterval)
+	if isEvictionDue(usage, maxLogShortage+3*tickInterval) {
 		t.Error("the timeout of an earlier shortage still applies")
 	}
 }

@@ -96,7 +96,7 @@ func (o *owner) findLocalGrowthSpace(dataBytes uint64) store.SpaceState {
 // hasGrowthReserve is false on a node with one group, where a reserve would serve nobody, and
 // while an eviction can restore the whole reserve.
 func (e *Engine) hasGrowthReserve() bool {
-	return len(e.groups) > 1 && !e.isShortOnlyForOptionalCopies()
+	return len(e.groups) > 1 && !e.isShortOnlyForRebuiltCopies()
 }
 
 // findRemoteGrowthSpace requires space on one remote follower. A full standby sends every group's

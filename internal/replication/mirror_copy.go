@@ -48,19 +48,6 @@ type mirrorState struct {
 
 	// active are the mirrors that get a tick.
 	active []*group
-
-	// copyBytes is the last measurement of the copies, without those of successors and reference copies.
-	copyBytes uint64
-	// evictableBytes is the part that canDiscard permits, and furtherCopyBytes its part that has
-	// capacity.ClassFurtherCopy.
-	evictableBytes, furtherCopyBytes uint64
-	nextMeasurementTime              time.Duration
-	// isMeasured is false from the start of the process until the first measurement.
-	isMeasured bool
-	// freeingBytes is the size of the evicted copies that the store is still freeing.
-	freeingBytes uint64
-	// freeingDeadline is mirrorFreeingDelay after the last eviction.
-	freeingDeadline time.Duration
 }
 
 // mirrorCopy is the volatile state of one group's copy.

@@ -20,13 +20,26 @@ func (m *testMirror) proveReplacement() {
 	}
 	m.inbound.isStandbyComplete = true
 	m.mirrorCopy.sizeBytes = uint64(m.end) * store.BlockSizeBytes
-	e.mirrors.isMeasured = true
+	e.evictor.isMeasured = true
 	e.classSpace.transient.liveBytes = e.store.GetUsage().LiveBytes // All data is settled.
+}
+
+func (m *testMirror) runMirrorTick(now time.Duration) {
+	m.engine.runEvictions(now)
+	m.engine.tickMirrors()
+}
+
+func (m *testMirror) sumEvictableBytes() (sum uint64) {
+	usage := m.engine.getSpaceUsage()
+	for _, sizeBytes := range usage.EvictableBytes {
+		sum += sizeBytes
+	}
+	return sum + usage.FreeingBytes
 }
 
 func (m *testMirror) evictWithProof(now time.Duration) {
 	m.proveReplacement()
-	m.engine.maintainMirrors(now)
+	m.runMirrorTick(now)
 }
 
 func TestMirrorCopyIsNeitherEvictedNorFreeableWithoutEachPartOfTheProof(t *testing.T) {
@@ -45,10 +58,10 @@ func TestMirrorCopyIsNeitherEvictedNorFreeableWithoutEachPartOfTheProof(t *testi
 		m.fillStore(capacity.FollowerLimit)
 		m.proveReplacement()
 		removePart(m)
-		m.engine.maintainMirrors(m.loop.now)
-		if m.end != 5 || m.engine.getEvictableMirrorBytes() != 0 || m.engine.isFreeingSpace() {
+		m.runMirrorTick(m.loop.now)
+		if m.end != 5 || m.sumEvictableBytes() != 0 || m.engine.isFreeingSpace() {
 			t.Errorf("%s: end=%d evictableBytes=%d isFreeingSpace=%t, expected 5, 0 and false",
-				name, m.end, m.engine.getEvictableMirrorBytes(), m.engine.isFreeingSpace())
+				name, m.end, m.sumEvictableBytes(), m.engine.isFreeingSpace())
 		}
 	}
 }
@@ -62,7 +75,7 @@ func TestMirrorCopyOfAnEarlierReleaseIsEvictedOnlyBesideAHeardStandby(t *testing
 		m.proveReplacement()
 		m.engine.getPeer("owner").heartbeats = heartbeatState{omitsRepairState: true}
 		m.inbound.isStandbyComplete, m.engine.getPeer("standby").hasContact = false, isStandbyHeard
-		if m.engine.maintainMirrors(m.loop.now); (m.end == 0) != isStandbyHeard {
+		if m.runMirrorTick(m.loop.now); (m.end == 0) != isStandbyHeard {
 			t.Errorf("end=%d with isStandbyHeard=%t", m.end, isStandbyHeard)
 		}
 	}
@@ -93,8 +106,9 @@ func TestWritesWaitOnlyWhileAMirrorCopyGivesWay(t *testing.T) {
 	m.receiveWrites(5, 5)
 	m.fillStore(capacity.GrowthLimit)
 	m.evictWithProof(0)
-	m.engine.mirrors.freeingBytes = 0 // The loop runs no task, which would free the copy.
-	for now, expected := range map[time.Duration]bool{0: true, mirrorFreeingDelay: false} {
+	// The loop runs no task, which would free the copy.
+	m.engine.evictor.freeingCount, m.engine.evictor.freeingBytes = 0, 0
+	for now, expected := range map[time.Duration]bool{0: true, freeingDelay: false} {
 		m.loop.now = now
 		if actual := m.engine.describeSpace().IsEvicting; actual != expected {
 			t.Errorf("%s after the eviction: IsEvicting=%t, expected %t", now, actual, expected)

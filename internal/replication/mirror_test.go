@@ -210,7 +210,7 @@ func TestMirrorWithHungDiskKeepsItsPrefixAndBoundsItsMemory(t *testing.T) {
 	m.loop.now += mirrorResumeDelay
 	for range 4 {
 		m.commitStore()
-		m.engine.maintainMirrors(m.loop.now)
+		m.runMirrorTick(m.loop.now)
 	}
 	m.restartAfterPowerLoss()
 	m.expectRanges(0, prefixEnd, horizon, horizon+testTailBlockCount)
@@ -318,7 +318,7 @@ func TestEvictionCountsTheBytesThatAreBeingFreed(t *testing.T) {
 	m.receiveWrites(5, 5)
 	m.fillStore(capacity.EvictionLimit + 1)
 	m.evictWithProof(0)
-	m.engine.maintainMirrors(tickInterval)
+	m.runMirrorTick(tickInterval)
 	if large.end != 0 || m.end != 5 {
 		t.Errorf("the large copy ends at %d and the small one at %d, expected 0 and 5", large.end, m.end)
 	}
@@ -330,7 +330,7 @@ func TestSealedMirrorShortOfMemoryKeepsItsTail(t *testing.T) {
 	m.receiveWrites(5, 3)
 	m.sealEpoch()
 	m.engine.options.MaxRetainedBytes = m.engine.mirrors.tailBytes
-	m.engine.maintainMirrors(0)
+	m.runMirrorTick(0)
 	m.expectRanges(0, 5)
 }
 

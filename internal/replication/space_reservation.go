@@ -45,7 +45,7 @@ func (g *group) hasCompleteStandby() bool {
 // MeasureReclaimableSpace implements transfer.Replica.
 func (r transferReplica) MeasureReclaimableSpace(task *eventloop.Task) {
 	r.engine.freeOverwrittenBlocks(task, func() bool { return true })
-	r.engine.measureOptionalData(task)
+	r.engine.measureGrowingCandidates(task)
 }
 
 // freeOverwrittenBlocks removes the overwritten blocks from the live bytes, while isNeeded is true.
@@ -54,12 +54,4 @@ func (e *Engine) freeOverwrittenBlocks(task *eventloop.Task, isNeeded func() boo
 	for isDone := false; !isDone && err == nil && isNeeded(); err = e.checkStoreError(err) {
 		task.RunBlocking(func() { isDone, err = e.store.FreeOverwrittenBlocks() })
 	}
-}
-
-// isRemoteCopyPaused reports whether the node lacks the space for a group's first remote copy, and
-// does not merely build one after another, or wait for transient bytes.
-func (e *Engine) isRemoteCopyPaused() bool {
-	const class = capacity.ClassRemoteCopy
-	isAwaitingReservation := !e.allocator.HasReservation(class) && e.transfers.IsAwaitingReservation(class)
-	return (e.updateBackfillSpace(class) == 0 || isAwaitingReservation) && !e.isShortageTransient()
 }

@@ -25,7 +25,9 @@ type transientSpace struct {
 	pendingBytes uint64
 	// catchUpBytes are freed if the catch-ups end, which nothing bounds. They only postpone evictions.
 	catchUpBytes uint64
-	isMeasuring  bool
+	// backfilledBytes is the part of the node's total that liveBytes is known to include.
+	backfilledBytes uint64
+	isMeasuring     bool
 	// lastReliefTime is when the node last had space for every write.
 	lastReliefTime time.Duration
 }
@@ -36,14 +38,33 @@ func (s *transientSpace) getSettledBytes(liveBytes uint64) uint64 {
 	return liveBytes - min(liveBytes, s.transientBytes)
 }
 
+// countRecentlyCopiedBytes returns what backfills may have added since the measurement.
+func (e *Engine) countRecentlyCopiedBytes() uint64 {
+	return e.transfers.GetMetrics().BackfilledBytes - e.classSpace.transient.backfilledBytes
+}
+
+// getMinTransientBytes returns the measured ones without all that may have been freed since.
+func (e *Engine) getMinTransientBytes() uint64 {
+	s := &e.classSpace.transient
+	if s.transientBytes == 0 {
+		return 0
+	}
+	expectedBytes := s.liveBytes + e.countRecentlyCopiedBytes()
+	freedBytes := expectedBytes - min(expectedBytes, e.store.GetUsage().LiveBytes)
+	return s.transientBytes - min(s.transientBytes, freedBytes)
+}
+
 // measureTransientBytes also frees overwritten versions, which an index under load would keep.
 func (e *Engine) measureTransientBytes() {
 	s, usage := &e.classSpace.transient, e.store.GetUsage()
+	copiedBytes := e.countRecentlyCopiedBytes()
+	backfilledBytes := s.backfilledBytes + copiedBytes - min(copiedBytes, usage.UnappliedBytes)
 	if usage.LiveBytes <= capacity.RefusalLimit.GetBytes(usage.UsableBytes) {
 		s.lastReliefTime = e.getTime()
 	}
 	if usage.LiveBytes <= capacity.PlacementLimit.GetBytes(usage.UsableBytes) {
 		s.liveBytes, s.transientBytes, s.pendingBytes, s.catchUpBytes = usage.LiveBytes, 0, 0, 0
+		s.backfilledBytes = backfilledBytes
 		return
 	}
 	if s.isMeasuring || s.transientBytes+s.pendingBytes+s.catchUpBytes == 0 && s.liveBytes == usage.LiveBytes {
@@ -51,7 +72,7 @@ func (e *Engine) measureTransientBytes() {
 	}
 	s.isMeasuring = true
 	mustFree := e.allocator.NeedsExactUsage(e.store.GetClaimedBytes()) &&
-		e.isWithinLimit(e.getSettledBytes(), capacity.FollowerLimit)
+		e.getSettledBytesWithoutMirrors() <= capacity.FollowerLimit.GetBytes(usage.UsableBytes)
 	lifetimes := map[store.GroupID]store.Lifetime{}
 	mayAwaitLogs := e.getTime()-s.lastReliefTime < maxLogShortage
 	for _, g := range e.getRoleIndex().witnesses {
@@ -74,7 +95,7 @@ func (e *Engine) measureTransientBytes() {
 	}, func() {
 		if s.isMeasuring = false; e.checkStoreError(err) == nil {
 			s.liveBytes, s.transientBytes, s.pendingBytes = measured.LiveBytes, measured.ImminentBytes, measured.PendingBytes
-			s.catchUpBytes = measured.CatchUpBytes
+			s.catchUpBytes, s.backfilledBytes = measured.CatchUpBytes, backfilledBytes
 			if isShortOfSpace(measured.LiveBytes, usage.UsableBytes) { // Below that, new copies need an upper bound.
 				s.transientBytes, s.pendingBytes = s.transientBytes+s.pendingBytes, 0
 			}
@@ -105,7 +126,7 @@ func (e *Engine) getSettledBytes() uint64 {
 	return e.classSpace.transient.getSettledBytes(e.store.GetUsage().LiveBytes)
 }
 
-// getLastingBytes returns the bytes that can evict a mirror's copy. It also omits the blocks of which
+// getLastingBytes returns the bytes that can evict a copy or a drill. It also omits the blocks of which
 // the index does not know yet whether they are overwritten, and the catchUpBytes. Bytes that have
 // made writes wait for reserveReleaseDelay are not about to be freed: a slow disk needs their space for as long as its load lasts.
 func (e *Engine) getLastingBytes(now time.Duration) uint64 {
@@ -116,22 +137,26 @@ func (e *Engine) getLastingBytes(now time.Duration) uint64 {
 	return settledBytes - min(settledBytes, e.classSpace.transient.pendingBytes+e.classSpace.transient.catchUpBytes)
 }
 
+// getTransientBytes omits what copies have added since the measurement, since the controller plans
+// other copies in the space of the result.
 func (e *Engine) getTransientBytes() uint64 {
-	liveBytes := e.store.GetUsage().LiveBytes
-	return liveBytes - e.classSpace.transient.getSettledBytes(liveBytes)
+	s, liveBytes := &e.classSpace.transient, e.store.GetUsage().LiveBytes
+	addedBytes := liveBytes - min(liveBytes, s.liveBytes)
+	return liveBytes - s.getSettledBytes(liveBytes) - min(addedBytes, e.countRecentlyCopiedBytes())
 }
 
-// isWithinLimit omits the mirrors' copies from sizeBytes, since they give way before limit.
-func (e *Engine) isWithinLimit(sizeBytes uint64, limit capacity.Percent) bool {
-	return sizeBytes <= limit.GetBytes(e.store.GetUsableBytes())+e.getEvictableMirrorBytes()
+// getSettledBytesWithoutMirrors omits the evictable mirrors' copies, and what the node has evicted.
+func (e *Engine) getSettledBytesWithoutMirrors() uint64 {
+	v, settledBytes := &e.evictor, e.getSettledBytes()
+	omittedBytes := v.freeingBytes + v.evictableBytes[capacity.KindThirdCopy] + v.evictableBytes[capacity.KindSecondCopy]
+	return settledBytes - min(settledBytes, omittedBytes)
 }
 
 // isShortageTransient reports whether the node is short of space, and would refuse nothing once the
 // transient bytes are freed.
 func (e *Engine) isShortageTransient() bool {
 	claimedBytes, usableBytes := e.store.GetClaimedBytes(), e.store.GetUsableBytes()
-	settledBytes, limitBytes := e.getSettledBytes(), capacity.RefusalLimit.GetBytes(usableBytes)
-	settledBytes -= min(settledBytes, e.getEvictableMirrorBytes())
+	settledBytes, limitBytes := e.getSettledBytesWithoutMirrors(), capacity.RefusalLimit.GetBytes(usableBytes)
 	// The index frees overwritten versions only down to 1/256 of the usable bytes.
 	return isShortOfSpace(claimedBytes, usableBytes) && settledBytes <= limitBytes &&
 		claimedBytes > min(settledBytes+usableBytes/256, limitBytes)

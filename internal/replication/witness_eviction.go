@@ -11,8 +11,8 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// Only a commit of the record evicts a second remote copy. The controller makes one once the node
-// exceeds capacity.CopyLimit. Meanwhile a write that needs that space waits instead of failing.
+// Only a commit of the record evicts a second remote copy. The controller makes one while the node
+// asks for it. Meanwhile a write that needs that space waits, and the node evicts no later kind for it.
 
 // witnessEvictionTimeout bounds the wait for the next such commit, and for the space that it frees.
 const witnessEvictionTimeout = 15 * time.Second
@@ -63,20 +63,43 @@ func (o *owner) findWitnessCopySpace(w *write, now time.Duration) store.SpaceSta
 	return state
 }
 
+// witnessEviction is the node's wait for the controller.
 type witnessEviction struct {
 	// copies are the evictable second remote copies at the last tick.
 	copies []*group
-	// deadline ends the wait for the controller to evict one of them.
+	// releasedCopies are evicted, and their space is not free yet.
+	releasedCopies []*group
+	// deadline ends the wait for the controller to evict one of copies.
 	deadline time.Duration
 	// replaceableTime is when the standby of one of them was last complete, without which the controller evicts none.
 	replaceableTime time.Duration
-	// freeingCount is the number of evicted copies whose space is not free yet.
-	freeingCount int
+	// isRequested is NodeStatus.needs_witness_copy_space.
+	isRequested bool
 }
 
-func (w *witnessEviction) isPending(now time.Duration) bool {
+func (w *witnessEviction) isExpected(now time.Duration) bool {
 	// A standby is briefly incomplete, or unreported, after a restart or a handover.
-	return w.freeingCount > 0 || len(w.copies) > 0 && now < min(w.deadline, w.replaceableTime+reserveReleaseDelay)
+	return len(w.copies) > 0 && now < min(w.deadline, w.replaceableTime+reserveReleaseDelay)
+}
+
+// appendWitnessCopies ranks the released copies first.
+func (e *Engine) appendWitnessCopies(candidates []evictionCandidate, now time.Duration) []evictionCandidate {
+	w := &e.evictor.witnesses
+	e.updateWitnessEviction(now)
+	appendCopy := func(g *group, rank int) {
+		candidates = append(candidates, evictionCandidate{
+			Kind: capacity.KindWitnessCopy, SizeBytes: g.size.dataBytes, Rank: rank, Item: evictionItem{group: g},
+		})
+	}
+	for _, g := range w.releasedCopies {
+		appendCopy(g, -1)
+	}
+	if w.isExpected(now) {
+		for _, g := range w.copies {
+			appendCopy(g, 0)
+		}
+	}
+	return candidates
 }
 
 // isWitnessCopyReplaceable reports whether the owner has a complete standby. An owner of 77829a80 does not tell.
@@ -85,21 +108,22 @@ func (g *group) isWitnessCopyReplaceable() bool {
 	return g.inbound.isStandbyComplete || owner != nil && owner.heartbeats.omitsRepairState
 }
 
-func (e *Engine) updateWitnessEviction() {
-	w, copies := &e.classSpace.witnessEviction, e.getRoleIndex().evictableWitnesses
-	isWithinLimit := e.store.GetUsage().LiveBytes <= capacity.CopyLimit.GetBytes(e.store.GetUsableBytes())
-	if len(copies) < len(w.copies) || isWithinLimit {
-		w.deadline = e.getTime() + witnessEvictionTimeout
+func (e *Engine) updateWitnessEviction(now time.Duration) {
+	w, copies := &e.evictor.witnesses, e.getRoleIndex().evictableWitnesses
+	isShort := e.store.GetUsage().LiveBytes > capacity.CopyLimit.GetBytes(e.store.GetUsableBytes()) ||
+		e.isRemoteCopyWaiting(now)
+	if len(copies) < len(w.copies) || !isShort {
+		w.deadline = now + witnessEvictionTimeout
 	}
 	if slices.ContainsFunc(copies, (*group).isWitnessCopyReplaceable) {
-		w.replaceableTime = e.getTime()
+		w.replaceableTime = now
 	}
 	if slices.Equal(copies, w.copies) {
 		return
 	}
 	for _, g := range w.copies {
-		if !isWithinLimit && !g.holdsRemoteCopy() {
-			w.freeingCount++
+		if isShort && !g.holdsRemoteCopy() {
+			w.releasedCopies = append(w.releasedCopies, g)
 			e.scheduler.SpawnTask(g.awaitWitnessRelease)
 		}
 	}
@@ -118,5 +142,7 @@ func (g *group) awaitWitnessRelease(task *eventloop.Task) {
 		task.SleepFor(tickInterval)
 	}
 	_ = e.checkStoreError(g.freeEvictedVersions(task)) // After an error, maintenance frees the rest.
-	e.classSpace.witnessEviction.freeingCount--
+	w := &e.evictor.witnesses
+	index := slices.Index(w.releasedCopies, g)
+	w.releasedCopies = slices.Delete(w.releasedCopies, index, index+1)
 }

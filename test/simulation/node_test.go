@@ -233,6 +233,7 @@ func (i *instance) inspectInstance() {
 		}
 		i.observeAppends()
 		i.observeDiscards()
+		i.observeRebuilds()
 		return
 	}
 	n, s := i.node, i.simulation

@@ -71,6 +71,7 @@ type simulation struct {
 	faults  faultState
 	// storeContents has an entry for each process that has served, in that order.
 	storeContents []*storeContents
+	rebuilds      rebuildState
 	// divergentNode, unless it is nil, has a replica that the scenario has made incorrect.
 	divergentNode *node
 	// divergentCopyNodes may be filled from divergentNode.
@@ -250,6 +251,7 @@ func (h logHandler) Handle(_ context.Context, record slog.Record) error {
 	s := h.process.simulation
 	if record.Level >= slog.LevelWarn {
 		s.countPath("log: " + record.Message)
+		s.observeEviction(h.process.name, record)
 	}
 	for attribute := range record.Attrs {
 		if corruption, isUnrepaired := attribute.Value.Any().(*store.CorruptionError); isUnrepaired {

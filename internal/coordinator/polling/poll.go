@@ -166,6 +166,7 @@ func (c *Poller) applyStatus(n *clusterstate.Node, status *wire.NodeStatus) {
 	c.fencer.GrantReadLease(n, status.ReadLeaseRequest)
 	c.UpdateHealth(n, now)
 	c.noteLateRegions(n.Region, status.LateRegions, now)
+	c.rebuildStall.ApplyStatus(n.Record.Name, status, now)
 	if n.IsUp(now) || c.lacksOnlyRemoteNodes(n, now) {
 		n.LastUpTime = now
 	}

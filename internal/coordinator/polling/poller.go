@@ -10,6 +10,7 @@ import (
 	"github.com/epochvol/epochvol/internal/coordinator/commands"
 	"github.com/epochvol/epochvol/internal/coordinator/deletion"
 	"github.com/epochvol/epochvol/internal/coordinator/lossreport"
+	"github.com/epochvol/epochvol/internal/coordinator/placement"
 	"github.com/epochvol/epochvol/internal/coordinator/planner"
 	"github.com/epochvol/epochvol/internal/coordinator/recovery"
 	"github.com/epochvol/epochvol/internal/eventloop"
@@ -28,6 +29,7 @@ type Poller struct {
 	sessions map[*clusterstate.Node]*session
 	// lateLogTimes holds, by source region and then by destination, when a node last reported late writes.
 	lateLogTimes map[*clusterstate.Region]map[string]time.Duration
+	rebuildStall placement.RebuildStall
 }
 
 // session is the state of the polls of one node.

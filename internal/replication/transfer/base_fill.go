@@ -211,10 +211,12 @@ func (g *Group) reserveMeasuredBytes(
 	case g.getChangeCount() != changeCount:
 		return nil, 0, ErrReplicaChanged
 	}
-	if reservation, missingBytes = m.options.Allocator.ReserveBytes(class, sizeBytes); reservation == nil {
-		err = errNoReservation
+	request := capacity.Request{Class: class, GrowthBytes: int64(sizeBytes)}
+	reservation, decision := m.options.Allocator.ReserveBytes(request, request.GrowthBytes, nil)
+	if decision.Verdict != capacity.Admit {
+		return nil, uint64(-decision.SpareBytes), errNoReservation
 	}
-	return reservation, missingBytes, err
+	return reservation, 0, nil
 }
 
 // readBaseChunk is the scanRequester of a fill.

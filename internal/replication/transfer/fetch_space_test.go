@@ -63,7 +63,7 @@ func TestUnpinnedCandidateAppliesItsTrimsFirstAndReservesTheirSpace(t *testing.T
 	if err != nil || len(extents) == 0 || extents[0].HasData {
 		t.Errorf("extents=%v err=%v, expected the zeroed run", extents, err)
 	}
-	if actual := standby.manager.options.Allocator.SumReservedBytes(capacity.ClassOwner); actual < missedMebibytes<<20 {
+	if actual := standby.manager.options.Allocator.GetReservedBytes(capacity.ClassOwner); actual < missedMebibytes<<20 {
 		t.Errorf("reservedBytes=%d, expected at least %d", actual, missedMebibytes<<20)
 	}
 }

@@ -6,11 +6,13 @@ import (
 	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
 // A backfill has at most one reservation in the node's capacity.Allocator. A first copy reserves its
-// source's estimate, which the first reply brings. An unpinned replica and a witness reserve what they
-// have measured. Any other catch-up reserves nothing, since it mostly replaces older versions.
+// source's estimate, which the first reply brings, or on a filling node a request without data. An
+// unpinned replica and a witness reserve what they have measured. Any other catch-up reserves nothing,
+// since it mostly replaces older versions.
 
 // estimateInterval separates the estimates of a first copy that waits for space.
 const estimateInterval = 10 * time.Second
@@ -31,8 +33,7 @@ func (g *Group) ReserveCopySpace() bool {
 		return true
 	}
 	b.reservation.ReleaseBytes()
-	b.reservation, _ = g.manager.options.Allocator.ReserveBytes(class, missingBytes)
-	b.isAwaitingReservation = b.reservation == nil
+	b.isAwaitingReservation = !g.reserveBackfillSpace(int64(missingBytes), int64(missingBytes))
 	return !b.isAwaitingReservation
 }
 
@@ -68,8 +69,7 @@ func (g *Group) renewEstimate(task *eventloop.Task) error {
 	g.backfill.nextEstimateTime = g.manager.getTime() + estimateInterval
 	var totalBytes int64
 	for _, hole := range g.getHoles() {
-		sequences := store.Range{Start: store.Sequence(hole.Start), End: store.Sequence(hole.End)}
-		holeBytes, err := g.estimateTransferBytes(task, []fetchSpan{{node: g.getRecord().Owner.Node, sequences: sequences}})
+		holeBytes, err := g.estimateHoleBytes(task, hole)
 		if err != nil {
 			return err
 		}
@@ -102,17 +102,56 @@ func (g *Group) limitEstimateBySizes(task *eventloop.Task) error {
 	return nil
 }
 
-// getReservableBytes returns the most that the backfill could reserve. It can be negative.
-// A backfill resumes only if BackfillCommitBytes are free, so those are not available.
-func (g *Group) getReservableBytes() int64 {
-	class := g.replica.GetCopyClass()
-	g.backfill.reservation.SetClass(class)
-	ownBytes := int64(g.backfill.reservation.GetRemainingBytes())
-	return g.manager.options.Allocator.GetReservableBytes(class) + ownBytes - BackfillCommitBytes
+// needsFirstEstimate reports whether a first copy must reserve its space before it reads any data.
+// The first chunks of many copies would otherwise fill a node that has little room.
+func (g *Group) needsFirstEstimate() bool {
+	hole, s := g.findUnscannedHole(), g.manager.store
+	isUnmeasured := hole != nil && hole.Start == 0 && hole.RemainingBytes == 0 && hole.ReceivedBytes == 0
+	return isUnmeasured && s.GetClaimedBytes() > capacity.PlacementLimit.GetBytes(s.GetUsableBytes())
 }
 
-// setBackfillReservation requires that growthBytes were compared with getReservableBytes.
-func (g *Group) setBackfillReservation(growthBytes int64) {
-	g.backfill.reservation.ReleaseBytes()
-	g.backfill.reservation = g.manager.options.Allocator.AddReservation(g.replica.GetCopyClass(), uint64(max(growthBytes, 0)))
+func (g *Group) requestFirstEstimate(task *eventloop.Task) error {
+	hole := g.findUnscannedHole()
+	holeBytes, err := g.estimateHoleBytes(task, hole)
+	hole.RemainingBytes = uint64(holeBytes)
+	return err
+}
+
+func (g *Group) estimateHoleBytes(task *eventloop.Task, hole *wire.Hole) (int64, error) {
+	sequences := store.Range{Start: store.Sequence(hole.Start), End: store.Sequence(hole.End)}
+	return g.estimateTransferBytes(task, []fetchSpan{{node: g.getRecord().Owner.Node, sequences: sequences}})
+}
+
+// canReserveBackfillSpace reports whether reserveBackfillSpace would succeed with neededBytes.
+func (g *Group) canReserveBackfillSpace(neededBytes int64) bool {
+	request := capacity.Request{Class: g.replica.GetCopyClass(), GrowthBytes: neededBytes}
+	return g.manager.options.Allocator.CanReserve(request, g.backfill.reservation)
+}
+
+// reserveBackfillSpace replaces the backfill's reservation by one of sizeBytes, if neededBytes fit.
+func (g *Group) reserveBackfillSpace(neededBytes, sizeBytes int64) (isAdmitted bool) {
+	b, request := &g.backfill, capacity.Request{Class: g.replica.GetCopyClass(), GrowthBytes: neededBytes}
+	reservation, decision := g.manager.options.Allocator.ReserveBytes(request, sizeBytes, b.reservation)
+	b.reservation = reservation
+	return decision.Verdict == capacity.Admit
+}
+
+// addResumeMargin returns the space that a backfill needs to add growthBytes. After a pause it
+// resumes only if BackfillCommitBytes are free.
+func addResumeMargin(growthBytes int64) int64 {
+	if growthBytes <= 0 {
+		return 0
+	}
+	return growthBytes + BackfillCommitBytes
+}
+
+// GetRemoteCopyBytes returns what the node has received for groups' first remote copies.
+func (m *Manager) GetRemoteCopyBytes() uint64 { return m.backfill.remoteCopyBytes }
+
+func (g *Group) countRemoteCopyBytes(pieceBytes int) {
+	state := g.replica.GetState()
+	isRemote := !state.IsOwner && !state.IsMirror
+	if isRemote && !state.IsSealed && g.replica.GetCopyClass() == capacity.ClassRemoteCopy {
+		g.manager.backfill.remoteCopyBytes += uint64(pieceBytes)
+	}
 }

@@ -28,8 +28,10 @@ func startReservingCopy(t *testing.T, dataBytes int) (standby *testNode, expectC
 		t.Helper()
 		standby.runBackfill()
 		standby.expectCopy(end)
-		if reservedBytes := standby.manager.options.Allocator.SumReservedBytes(0); reservedBytes != 0 {
-			t.Errorf("reservedBytes=%d after the copy, expected 0", reservedBytes)
+		for class := range capacity.ClassCount {
+			if reservedBytes := standby.manager.options.Allocator.GetReservedBytes(class); reservedBytes != 0 {
+				t.Errorf("reservedBytes=%d of class %d after the copy, expected 0", reservedBytes, class)
+			}
 		}
 	}
 }
@@ -37,7 +39,9 @@ func startReservingCopy(t *testing.T, dataBytes int) (standby *testNode, expectC
 func TestFirstCopyWaitsForTheSpaceOfAFetch(t *testing.T) {
 	standby, expectCopy := startReservingCopy(t, 4<<20)
 	allocator := standby.manager.options.Allocator
-	fetch := allocator.AddReservation(capacity.ClassOwner, uint64(standby.group.getReservableBytes()))
+	_, decision := allocator.ReserveBytes(capacity.Request{Class: standby.GetCopyClass()}, 0, nil)
+	fetchBytes := decision.SpareBytes - BackfillCommitBytes
+	fetch, _ := allocator.ReserveBytes(createFetchRequest(fetchBytes, capacity.OwnerLimit), fetchBytes, nil)
 	standby.runBackfill()
 	if copiedBytes := standby.group.GetTotalBackfilledBytes(); copiedBytes != 0 {
 		t.Fatalf("the copy has inserted %d bytes without a reservation, expected 0", copiedBytes)

@@ -65,18 +65,18 @@ func (g *Group) reserveWitnessSpace(task *eventloop.Task) error {
 	}
 	growthBytes = max(growthBytes, 0)
 	isUseful := !request.mustShrink || resultGrowthBytes < 0
-	if isUseful && growthBytes > g.getReservableBytes() {
+	neededBytes := growthBytes + BackfillCommitBytes // The joined range frees space only at its end.
+	if isUseful && !g.canReserveBackfillSpace(neededBytes) {
 		g.replica.MeasureReclaimableSpace(task)
 	}
 	switch {
 	case g.witnessBackfill != request || !g.hasWitnessBackfill():
 		return ErrReplicaChanged
-	case !isUseful || growthBytes > g.getReservableBytes():
+	case !isUseful || !g.reserveBackfillSpace(neededBytes, growthBytes):
 		g.EndWitnessBackfill()
 		return errResultTooLarge
 	}
 	g.witnessBackfill.hasSpace = true
-	g.setBackfillReservation(growthBytes)
 	return nil
 }
 

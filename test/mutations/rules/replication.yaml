@@ -1044,8 +1044,8 @@
   rule: A node evicts optional copies before writes fail
   test: TestIncompleteRebuiltCopyGivesItsSpaceToWrites
   edits:
-    - file: internal/replication/space_classes.go
-      old: "e.startEviction()"
+    - file: internal/replication/eviction.go
+      old: " (*Engine).appendRebuiltCopies,"
       new: ""
 - name: former-standby-released
   rule: An optional copy releases no witness
@@ -1200,7 +1200,7 @@
   rule: Blocks that are about to be freed cause no eviction
   test: TestOverwritesEvictNoMirrorCopy
   edits:
-    - file: internal/replication/mirror_space.go
+    - file: internal/replication/eviction.go
       old: "e.getLastingBytes(now)"
       new: "e.store.GetUsage().LiveBytes"
 - name: long-fetch-is-protected
@@ -1560,9 +1560,9 @@
   rule: An incomplete rebuilt standby stays while no write fails because of it
   test: TestIncompleteRebuiltCopyIsKeptWhileNoWriteNeedsItsSpace
   edits:
-    - file: internal/replication/eviction.go
-      old: "isWithinLimit(sizeBytes, capacity.FollowerLimit)"
-      new: "isWithinLimit(sizeBytes, capacity.LastResortLimit)"
+    - file: internal/capacity/eviction.go
+      old: "limit = FollowerLimit"
+      new: "limit = LastResortLimit"
 - name: takeover-keeps-connections
   rule: A change of attachments closes the connections that it excludes
   test: TestSeeds
@@ -1828,9 +1828,9 @@
   rule: A drill on a witness closes before the controller would replace that witness
   test: TestDrillOnAWitnessClosesLongBeforeThatWouldBeReplaced
   edits:
-    - file: internal/replication/eviction.go
-      old: "e.evictWitnessDrills()"
-      new: ""
+    - file: internal/capacity/eviction.go
+      old: "{PlacementLimit, "
+      new: "{LastResortLimit, "
 - name: late-recipient-keeps-the-tail
   rule: The other region gets a tail whose recipient will miss the deadline
   test: TestLossWindowHoldsThroughACrashBesideAnAlmostDeadStandbyLink

@@ -6,3 +6,60 @@
     - file: internal/replication/abandoned_fetch.go
       old: "g.requestDiscard(discardAbandonedFetch)"
       new: "&discardPermit{g, g.changeCount}"
+- name: rebuild-takes-second-copies
+  rule: A first remote copy waits for the space of second copies while other rebuilds run
+  test: TestRebuildEvictsNoSecondCopyWhileOthersRun
+  edits:
+    - file: internal/capacity/allocator.go
+      old: "a.mayEvictSecondCopies && usage"
+      new: "usage"
+- name: rebuild-fills-margin-of-second-copies
+  rule: Beside second copies, a first remote copy stays below the fill that evicts them
+  test: TestRebuildEvictsNoSecondCopyWhileOthersRun
+  edits:
+    - file: internal/capacity/rule.go
+      old: "u.EvictableBytes[KindSecondCopy] > 0 &&"
+      new: "false &&"
+- name: first-chunk-reserves-nothing
+  rule: On a filling node, a first copy reserves its space before its first chunk
+  test: TestRebuildEvictsNoSecondCopyWhileOthersRun
+  edits:
+    - file: internal/replication/transfer/reservation.go
+      old: "return isUnmeasured &&"
+      new: "return false && isUnmeasured &&"
+- name: stalled-rebuild-waits-forever
+  rule: Remote copies that wait for each other may evict second copies
+  test: TestRebuildFinishesOnNodesThatAreFullOfSecondCopies
+  edits:
+    - file: internal/coordinator/placement/rebuild_stall.go
+      old: "if !isWaiting {"
+      new: "if true || !isWaiting {"
+- name: stall-ignores-running-rebuilds
+  rule: No node may evict second copies for a rebuild while another builds a remote copy
+  package: ./internal/coordinator/placement
+  test: TestEachWaitingNodeGetsOnePermissionInAStall
+  edits:
+    - file: internal/coordinator/placement/rebuild_stall.go
+      old: "if status.IsBuildingRemoteCopy {"
+      new: "if false {"
+- name: second-copy-evicted-before-witness-copy
+  rule: A kind is evicted only for the excess that the earlier kinds leave
+  test: TestWitnessCopyIsEvictedBeforeASecondCopy
+  edits:
+    - file: internal/replication/eviction.go
+      old: " (*Engine).appendWitnessCopies,"
+      new: ""
+- name: witness-copy-request-ignored
+  rule: The controller evicts a witness's copy when its node's list has reached it
+  test: TestWitnessCopyIsEvictedBeforeASecondCopy
+  edits:
+    - file: internal/coordinator/allocation/remote_copies.go
+      old: " || n.Status.GetNeedsWitnessCopySpace()"
+      new: ""
+- name: new-copy-counts-as-transient
+  rule: The controller plans no copy in the space that another has just filled
+  test: TestSecondRemoteCopyGivesItsSpaceToAnotherGroupsSecondCopy
+  edits:
+    - file: internal/replication/transient_space.go
+      old: "min(addedBytes, e.countRecentlyCopiedBytes())"
+      new: "min(addedBytes, 0)"
