@@ -72,6 +72,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Scrubs and verifications of large stores](scrub-and-verification.md)
 - [Who gets the space of a filling node](capacity.md)
 - [One allocator for a node's space](space-allocator.md)
+- [One rule for space, and one list of evictions](space-rule.md)
 - [When a node may discard a copy](node-discards.md)
 - [Transient bytes, and logs that are stored twice](transient-space.md)
 - [Which waits on full nodes no design removes](full-node-limits.md)

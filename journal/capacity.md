@@ -139,6 +139,6 @@ The package `capacity` holds every fill threshold. Each is a part of the usable 
 
 Between 91% and those limits, a writer may add new blocks only while more of that space is free than its share of the node's recent growth (`growth_shares.go`, `growth_admission.go`). Only a write beyond that point is looked up in the index, and it is admitted if it is an overwrite.
 
-A standby that is rebuilt while the former one is unreachable is an **optional copy** (`replication/eviction.go`). To evict it, the node drops what it has backfilled and keeps the log since the outage, which needs no quorum. The coordinator then restores the two roles (`coordinator/optional_copies.go`). The former standby keeps its copy until the new one confirms that it is no longer optional.
+A standby that is rebuilt while the former one is unreachable is an **optional copy** (`replication/rebuilt_eviction.go`). To evict it, the node drops what it has backfilled and keeps the log since the outage, which needs no quorum. The coordinator then restores the two roles (`coordinator/optional_copies.go`). The former standby keeps its copy until the new one confirms that it is no longer optional.
 
 A replica keeps the state at the end of each range, so a trim or an overwrite after a hole frees nothing. A standby without space for its holes therefore **unpins** its ranges, and applies the holes' trims before their data (`transfer/unpinning.go`). Its catch-up then needs only the space of the result. A failover combines unpinned ranges with the witness's as usual, but a forced promotion without the witness cannot use them. A standby does not unpin while its group is `exposed`.

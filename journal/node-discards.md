@@ -12,7 +12,8 @@
 | Release of a witness | `discardReleasedLog` | The owner's command names a range of the standby that has all of it, and [has not expired](bugs/witness-discards-on-delayed-proof.md) |
 | A witness drops what it has relayed | `discardRelayedLog` | The standby has reported it under the present record, and the witness has a lease from its registered store |
 | Reset after a different digest | `discardDivergentCopy` | The comparison with the owner. Refusing it would keep wrong data as a copy |
-| A record without this node or without `holds_copy`, a cut to a fork, an abandoned fetch | | The controller's commit |
+| A witness drops an abandoned fetch | `discardAbandonedFetch` | Those versions belong to no range |
+| A record without this node or without `holds_copy`, a cut to a fork | | The controller's commit |
 
 No sealed replica discards anything, and a successor or a reference copy only a divergent one. The proofs are the owner, which discards nothing, and for a witness the standby, which then still has the ranges. So two discards cannot rely on each other.
 

@@ -90,8 +90,9 @@ type candidate struct {
 	chosenLoads [RoleCount]Load
 	// incomingBytes caches sumIncomingBytes.
 	incomingBytes *int64
-	// copyBytes caches sumCopyBytes.
-	copyBytes *copyBytes
+	// assignedCopies caches the part of sumCopyBytes that the records assign.
+	assignedCopies *copyBytes
+	chosenCopies   copyBytes
 	witnessMoves
 	// leavingOwnerCount caches countLeavingOwners.
 	leavingOwnerCount *int64

@@ -39,18 +39,8 @@ func (b *Batch) computeFillLimit(region string) float64 {
 // getFill returns the part of n's usable bytes that is taken once its copies are complete,
 // with a copy of the group of added unless that is nil.
 func (b *Batch) getFill(n *candidate, added *wire.GroupRecord) float64 {
-	// The live bytes include what no record assigns to n, such as a witness's log.
-	liveBytes := n.getSettledBytes()
-	if added != nil {
-		// The incoming bytes are too high until a standby's first confirmation,
-		// so they may delay a copy but move no replica.
-		liveBytes += b.sumIncomingBytes(n)
-		if entry := added.FindFollower(n.record.Name); entry != nil && entry.GetLoadRole() == wire.Role_ROLE_STANDBY {
-			liveBytes = 0 // They may include this former standby's copy.
-		}
-	}
-	addedBytes := b.fleet.GetGroupLoad(added.GetId()).DataBytes
-	return float64(max(liveBytes, n.getAssignedBytes())+n.getChosenBytes()+addedBytes) / n.getCapacity()
+	projectedBytes := b.projectBytes(n, selectBasis(n, added), n.getSettledBytes())
+	return float64(projectedBytes+b.fleet.GetGroupLoad(added.GetId()).DataBytes) / n.getCapacity()
 }
 
 // sumIncomingBytes returns what the first copies to n have yet to transfer.
@@ -81,7 +71,7 @@ func (b *Batch) sumIncomingBytes(n *candidate) (sum int64) {
 func (b *Batch) CanStoreCopy(name string, record *wire.GroupRecord) bool {
 	n := b.candidates[name]
 	return n.Status != nil && !n.Status.IsFull && !n.Status.IsFirstCopyPaused &&
-		(b.getFill(n, record) <= capacity.CopyLimit.GetFraction() || b.canCompleteLog(n, record))
+		(b.isAdmitted(n, b.planStandby(n, record, capacity.CopyLimit)) || b.canCompleteLog(n, record))
 }
 
 // canCompleteLog reports whether n is the witness for an absent standby, and the best node for the
@@ -93,17 +83,18 @@ func (b *Batch) canCompleteLog(n *candidate, record *wire.GroupRecord) bool {
 		return false
 	}
 	logBytes, addedBytes := int64(n.Status.GetWitnessLogBytes()), b.fleet.GetGroupLoad(record.Id).DataBytes
-	resultBytes := n.getBytesWithoutLogs() + addedBytes
 	mayHoldHalf := logBytes >= addedBytes/2
 	hasSpareSpace := func(listed *node) bool {
 		other := b.candidates[listed.record.Name]
-		return other.IsAvailable && b.getFill(other, record) <= capacity.FurtherCopyLimit.GetFraction()
+		return other.IsAvailable && b.isAdmitted(other, b.planStandby(other, record, capacity.FurtherCopyLimit))
 	}
 	limit := capacity.RefusalLimit
 	if slices.ContainsFunc(b.fleet.regionNodes[n.record.Region], hasSpareSpace) {
 		limit = capacity.FurtherCopyLimit
 	}
-	return mayHoldHalf && float64(resultBytes)/n.getCapacity() <= limit.GetFraction()
+	plan := b.planStandby(n, record, limit)
+	plan.basis = basisWithoutLogs
+	return mayHoldHalf && b.isAdmitted(n, plan)
 }
 
 // getChosenBytes returns the copies of this batch, and of those that are being committed.
@@ -120,5 +111,7 @@ func (b *Batch) isWithinFillLimit(n *candidate, request Request) bool {
 	case wire.Role_ROLE_WITNESS:
 		return !n.Status.IsFull && b.getFill(n, nil) <= limit
 	}
-	return b.getFill(n, request.Record) <= limit && b.CanStoreCopy(n.record.Name, request.Record)
+	maxBytes := n.getMaxProjectedBytes() + b.fleet.GetGroupLoad(request.Record.GetId()).DataBytes
+	isWithinLimit := float64(maxBytes)/n.getCapacity() <= limit || b.getFill(n, request.Record) <= limit
+	return isWithinLimit && b.CanStoreCopy(n.record.Name, request.Record)
 }

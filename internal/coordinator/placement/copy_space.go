@@ -21,20 +21,23 @@ type copyBytes struct {
 	furtherWitnessBytes int64
 }
 
-func (b *Batch) sumCopyBytes(n *candidate) *copyBytes {
-	if n.copyBytes != nil {
-		return n.copyBytes
-	}
-	n.copyBytes = &copyBytes{}
-	for _, g := range n.groups {
-		switch entry := g.record.FindFollower(n.record.Name); {
-		case entry.GetHoldsCopy() && !entry.IsSuccessor:
-			b.CountMirrorCopy(n.record.Name, g.record)
-		case entry != nil && entry == g.record.FindFullWitness() && b.isWitnessCopyEvictable(g.record):
-			n.copyBytes.furtherWitnessBytes += g.load.DataBytes
+// sumCopyBytes includes the batch's choices.
+func (b *Batch) sumCopyBytes(n *candidate) copyBytes {
+	if n.assignedCopies == nil {
+		n.assignedCopies = &copyBytes{}
+		for _, g := range n.groups {
+			switch entry := g.record.FindFollower(n.record.Name); {
+			case entry.GetHoldsCopy() && !entry.IsSuccessor:
+				b.addMirrorCopy(n.assignedCopies, g.record)
+			case entry != nil && entry == g.record.FindFullWitness() && b.isWitnessCopyEvictable(g.record):
+				n.assignedCopies.furtherWitnessBytes += g.load.DataBytes
+			}
 		}
 	}
-	return n.copyBytes
+	sum := *n.assignedCopies
+	sum.mirrorBytes += n.chosenCopies.mirrorBytes
+	sum.secondMirrorBytes += n.chosenCopies.secondMirrorBytes
+	return sum
 }
 
 // isWitnessCopyEvictable requires a full witness. A synchronous group needs a copy in each remote region.
@@ -51,7 +54,11 @@ func (b *Batch) hasRemoteCopy(record *wire.GroupRecord) bool {
 
 // CountMirrorCopy notes that the node called name gets a mirror's copy of the group of record.
 func (b *Batch) CountMirrorCopy(name string, record *wire.GroupRecord) {
-	sum, sizeBytes := b.sumCopyBytes(b.candidates[name]), b.fleet.GetGroupLoad(record.Id).DataBytes
+	b.addMirrorCopy(&b.candidates[name].chosenCopies, record)
+}
+
+func (b *Batch) addMirrorCopy(sum *copyBytes, record *wire.GroupRecord) {
+	sizeBytes := b.fleet.GetGroupLoad(record.Id).DataBytes
 	sum.mirrorBytes += sizeBytes
 	if !b.hasRemoteCopy(record) {
 		sum.secondMirrorBytes += sizeBytes
@@ -63,18 +70,21 @@ func (b *Batch) CountMirrorCopy(name string, record *wire.GroupRecord) {
 // count on the eviction of other mirrors' third ones.
 func (b *Batch) CanStartMirrorCopy(name string, record *wire.GroupRecord) bool {
 	isMeasured := b.fleet.groups[record.Id] == nil || b.fleet.GetGroupLoad(record.Id).MeasuredCount > 0
-	return isMeasured && b.getSpareMirrorBytes(b.candidates[name], record) >= 0
+	return isMeasured && b.isAdmitted(b.candidates[name], b.planMirrorCopy(record))
+}
+
+func (b *Batch) planMirrorCopy(record *wire.GroupRecord) copyPlan {
+	sizeBytes := b.fleet.GetGroupLoad(record.Id).DataBytes
+	request := capacity.Request{Class: capacity.ClassFurtherCopy, GrowthBytes: sizeBytes, Limit: MirrorCopyLimit}
+	if sizeBytes > 0 && !b.hasRemoteCopy(record) {
+		request.Class = capacity.ClassSecondCopy
+	}
+	return copyPlan{Request: request, basis: basisStored, groupID: record.Id}
 }
 
 // getSpareMirrorBytes returns by how much n would stay below MirrorCopyLimit with that copy. It can be negative.
 func (b *Batch) getSpareMirrorBytes(n *candidate, record *wire.GroupRecord) int64 {
-	load, assigned := b.fleet.GetGroupLoad(record.Id), b.sumCopyBytes(n)
-	otherBytes := max(int64(n.Status.LiveBytes), n.getAssignedBytes())
-	mirrorBytes := max(int64(n.Status.MirrorCopyBytes), assigned.mirrorBytes+load.DataBytes)
-	if !b.hasRemoteCopy(record) && load.DataBytes > 0 {
-		mirrorBytes = assigned.secondMirrorBytes + load.DataBytes
-	}
-	return int64(MirrorCopyLimit.GetBytes(n.Status.CapacityBytes)) - otherBytes - mirrorBytes
+	return b.decidePlan(n, b.planMirrorCopy(record)).SpareBytes
 }
 
 // FindMirrorCopyNode returns an eligible node for which CanStartMirrorCopy holds, or "".
@@ -89,9 +99,7 @@ func (b *Batch) CanStoreFurtherCopy(name string, record *wire.GroupRecord) bool 
 		return false
 	}
 	n := b.candidates[name]
-	fill := b.getFill(n, record)
-	if b.fleet.GetGroupLoad(record.Id).DataBytes > 0 && b.hasRemoteCopy(record) {
-		fill += float64(b.sumCopyBytes(n).secondMirrorBytes+n.claimedBytes) / n.getCapacity()
-	}
-	return fill <= capacity.FurtherCopyLimit.GetFraction()
+	plan := b.planStandby(n, record, capacity.FurtherCopyLimit)
+	plan.MayEvictSecondCopies = plan.GrowthBytes == 0 || !b.hasRemoteCopy(record)
+	return b.isAdmitted(n, plan)
 }

@@ -48,8 +48,7 @@ func (n *candidate) isReachedBy(owner *candidate) bool {
 // mirrors have a copy, including one of the group of record.
 func (b *Batch) canStoreMirrorCopy(n *candidate, record *wire.GroupRecord) bool {
 	mirrors := n.sumLoad(wire.Role_ROLE_MIRROR).AddLoad(b.fleet.GetGroupLoad(record.GetId()))
-	fill := b.getFill(n, nil) + float64(mirrors.DataBytes)/n.getCapacity()
-	return fill <= capacity.FurtherCopyLimit.GetFraction()
+	return b.isAdmitted(n, planRequiredBytes(mirrors.DataBytes, capacity.FurtherCopyLimit, basisStored))
 }
 
 // MustLeaveDomain reports whether the node called name is a mirror in its owner's failure domain that

@@ -53,6 +53,14 @@ func (f *Fleet) deleteShortage(id uint64) {
 	delete(f.shortages, id)
 }
 
+// sumOtherClaims returns the claims on n without that of the group with id.
+func (f *Fleet) sumOtherClaims(n *node, id uint64) int64 {
+	if s := f.shortages[id]; s.claimedNode == n {
+		return n.claimedBytes - s.claimedBytes
+	}
+	return n.claimedBytes
+}
+
 // HasClaims reports whether a group's second copy needs the space of the named node's second remote copies.
 func (f *Fleet) HasClaims(name string) bool { return f.nodes[name].claimedBytes > 0 }
 
@@ -65,30 +73,30 @@ func (b *Batch) hasOnlyOwnerCopy(record *wire.GroupRecord) bool {
 // findNodeToClaim returns a node that has room for the copy of request without its evictable second
 // remote copies, or nil. It prefers previous, which may have evicted some already.
 func (b *Batch) findNodeToClaim(request Request, previous *node) *node {
-	limit := capacity.CopyLimit
-	if request.Role == wire.Role_ROLE_MIRROR {
-		limit = MirrorCopyLimit
-	}
 	var best, fallback *node
-	var bestFill float64
+	var bestFraction float64
 	for _, listed := range b.fleet.regionNodes[request.Region] {
 		n := b.candidates[listed.record.Name]
 		if !b.mayTakeCopy(n, request) {
 			continue
 		}
-		sum, storedBytes := b.sumCopyBytes(n), n.getAssignedBytes()
-		if listed != previous { // The live bytes of previous include the copies that it is still freeing.
-			storedBytes = max(storedBytes, n.getSettledBytes())
+		plan := b.planStandby(n, request.Record, capacity.CopyLimit)
+		if request.Role == wire.Role_ROLE_MIRROR {
+			plan = b.planMirrorCopy(request.Record)
 		}
-		neededBytes := storedBytes + sum.secondMirrorBytes + n.claimedBytes + b.fleet.GetGroupLoad(request.Record.Id).DataBytes
-		switch fill := float64(neededBytes-sum.furtherWitnessBytes) / n.getCapacity(); {
-		case fill > limit.GetFraction():
-		case listed == previous && sum.furtherWitnessBytes > 0:
+		plan.basis = basisStored
+		if listed == previous { // Its live bytes include the copies that it is still freeing.
+			plan.basis = basisAssigned
+		}
+		decision, witnessBytes := b.decidePlan(n, plan), b.sumCopyBytes(n).furtherWitnessBytes
+		switch spareFraction := float64(decision.SpareBytes+witnessBytes) / n.getCapacity(); {
+		case decision.Verdict == capacity.Refuse:
+		case listed == previous && witnessBytes > 0:
 			return listed
 		case listed == previous:
 			fallback = listed // No other group may take the space that it has freed.
-		case sum.furtherWitnessBytes > 0 && (best == nil || fill < bestFill):
-			best, bestFill = listed, fill
+		case witnessBytes > 0 && (best == nil || spareFraction > bestFraction):
+			best, bestFraction = listed, spareFraction
 		}
 	}
 	return cmp.Or(best, fallback)

@@ -35,8 +35,8 @@ func (b *Batch) CountStorableCopies(region string, dataBytes, reservedBytes uint
 		if !n.IsAvailable || n.Status.IsFull {
 			continue
 		}
-		limitBytes := capacity.CopyLimit.GetFraction() * n.getCapacity()
-		count += math.Floor(max(limitBytes-b.getFill(n, nil)*n.getCapacity(), 0) / copyBytes)
+		spareBytes := b.decidePlan(n, planRequiredBytes(0, capacity.CopyLimit, basisStored)).SpareBytes
+		count += math.Floor(float64(max(spareBytes, 0)) / copyBytes)
 		takenBytes += max(float64(n.getAssignedBytes())-n.getCapacity(), 0)
 	}
 	return int(min(max(count-math.Ceil(takenBytes/copyBytes), 0), float64(maxCount)))

@@ -38,28 +38,30 @@ func (b *Batch) sumAwaitedBytes(n *candidate) int64 {
 	return *n.awaitedBytes + n.movedBytes + n.reservedWitnessBytes
 }
 
+// getMaxAwaitedBytes is an upper bound of sumAwaitedBytes that visits no group.
+func (n *candidate) getMaxAwaitedBytes() int64 {
+	return n.roleLoads[wire.Role_ROLE_WITNESS].DataBytes + n.movedBytes + n.reservedWitnessBytes
+}
+
 // isStandbyAbsent is false for a slow standby, whose witness is released again.
 func (b *Batch) isStandbyAbsent(record *wire.GroupRecord) bool {
 	n := b.candidates[record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetNode()]
 	return n == nil || !n.IsAvailable && n.Silence > absentStandbyTimeout
 }
 
-// getBytesWithoutLogs returns what n stores beside the logs of its witnesses, once its copies are complete.
-func (n *candidate) getBytesWithoutLogs() int64 {
-	otherBytes := n.getSettledBytes() - int64(n.Status.GetWitnessLogBytes())
-	return max(otherBytes, n.getAssignedBytes()) + n.getChosenBytes()
-}
-
 // canStoreAllLogs reports whether n stays within capacity.CopyLimit if its logs, and one of the
 // group of added, grow to their groups' sizes.
 func (b *Batch) canStoreAllLogs(n *candidate, added *wire.GroupRecord) bool {
-	plannedBytes := n.getBytesWithoutLogs() + b.sumAwaitedBytes(n) + b.fleet.GetGroupLoad(added.Id).DataBytes
-	return float64(plannedBytes) <= capacity.CopyLimit.GetFraction()*n.getCapacity()
+	canStore := func(awaitedBytes int64) bool {
+		growthBytes := awaitedBytes + b.fleet.GetGroupLoad(added.Id).DataBytes
+		return b.isAdmitted(n, planRequiredBytes(growthBytes, capacity.CopyLimit, basisWithoutLogs))
+	}
+	return canStore(n.getMaxAwaitedBytes()) || canStore(b.sumAwaitedBytes(n))
 }
 
 // leavesLogSpace is canStoreAllLogs for a node that awaits logs or copies, and true for any other.
 func (b *Batch) leavesLogSpace(n *candidate, added *wire.GroupRecord) bool {
-	return b.sumAwaitedBytes(n) == 0 && b.sumIncomingBytes(n) == 0 || b.canStoreAllLogs(n, added)
+	return b.canStoreAllLogs(n, added) || b.sumAwaitedBytes(n) == 0 && b.sumIncomingBytes(n) == 0
 }
 
 // ReserveHandover counts the group of record on its mirror's node, called name, until the caller
@@ -85,6 +87,9 @@ func (b *Batch) ShouldMoveWitness(record *wire.GroupRecord, fromName, toName str
 	}
 	limitBytes := capacity.LastResortLimit.GetFraction() * from.getCapacity()
 	if !from.Status.GetIsFull() && float64(from.getSettledBytes()) <= limitBytes {
+		if float64(from.getAssignedBytes()+from.getMaxAwaitedBytes()) <= limitBytes {
+			return false
+		}
 		isEarly := int64(from.Status.GetWitnessLogBytes()) < b.sumAwaitedBytes(from)/2
 		return isEarly && b.getPlannedBytes(from) > limitBytes && b.canStoreAllLogs(to, record)
 	}
@@ -92,7 +97,8 @@ func (b *Batch) ShouldMoveWitness(record *wire.GroupRecord, fromName, toName str
 	// space delays that.
 	pairLimitBytes := capacity.CopyLimit.GetFraction() * (from.getCapacity() + to.getCapacity())
 	isPairTooSmall := b.getPlannedBytes(from)+b.getPlannedBytes(to) > pairLimitBytes
-	return b.canStoreAllLogs(to, record) || isPairTooSmall && b.getFill(to, nil) <= capacity.CopyLimit.GetFraction()
+	hasFreeSpace := b.isAdmitted(to, planRequiredBytes(0, capacity.CopyLimit, basisStored))
+	return b.canStoreAllLogs(to, record) || isPairTooSmall && hasFreeSpace
 }
 
 // getPlannedBytes returns the size of the groups that are assigned to n or await a standby there.

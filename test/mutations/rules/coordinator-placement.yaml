@@ -83,8 +83,8 @@
   test: TestRegionLossAtTheDocumentedSize
   edits:
     - file: internal/coordinator/placement/witness_logs.go
-      old: "isPairTooSmall && b.getFill"
-      new: "(isPairTooSmall || true) && b.getFill"
+      old: "isPairTooSmall && hasFreeSpace"
+      new: "(isPairTooSmall || true) && hasFreeSpace"
     - file: internal/coordinator/placement/witness_logs.go
       old: "return isEarly && b.getPlannedBytes(from) > limitBytes && b.canStoreAllLogs(to, record)"
       new: "return isEarly && b.getPlannedBytes(from) > 0.8*limitBytes"
@@ -93,8 +93,8 @@
   test: TestSlowOwnerLeavesTheSpaceOfALog
   edits:
     - file: internal/coordinator/placement/witness_logs.go
-      old: "return b.sumAwaitedBytes(n) == 0 && "
-      new: "return true || "
+      old: "|| b.sumAwaitedBytes(n) == 0 && "
+      new: "|| true || "
 - name: clone-without-size
   rule: Placement counts a clone from its first record
   test: TestCloneRequestsShareTheFreeSpace
