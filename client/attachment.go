@@ -69,6 +69,8 @@ type attachment struct {
 	release func() error
 	// isForwarding is AttachOptions.IsForwarding, also if id is 0.
 	isForwarding bool
+	// isExclusive lets the owner permit the device to answer flushes.
+	isExclusive bool
 }
 
 // AttachDevice is OpenDevice with an attachment, which lasts until Device.Close or a takeover. It
@@ -77,8 +79,38 @@ type attachment struct {
 // effect. If ctx has no deadline, the wait for that ends after DefaultOwnerTimeout, and that of a
 // takeover after the retry timeout.
 func (c *Client) AttachDevice(ctx context.Context, name string, options AttachOptions) (*Device, error) {
+	attached, err := c.attachVolume(ctx, name, options)
+	if err != nil {
+		return nil, err
+	}
+	device, err := c.openDevice(ctx, name, attached)
+	if err != nil {
+		return nil, errors.Join(err, attached.undoAddition(options))
+	}
+	return device, nil
+}
+
+// Attachment holds a volume for a program that makes its own NBD connection.
+type Attachment struct{ attached attachment }
+
+// AttachVolume is AttachDevice without the device. The attachment lasts until Release or a takeover.
+func (c *Client) AttachVolume(ctx context.Context, name string, options AttachOptions) (*Attachment, error) {
+	attached, err := c.attachVolume(ctx, name, options)
+	if err != nil {
+		return nil, err
+	}
+	return &Attachment{attached}, nil
+}
+
+// GetID returns the value for the NBD attachment option.
+func (a *Attachment) GetID() uint64 { return a.attached.id }
+
+// Release removes the attachment. It may be called more than once.
+func (a *Attachment) Release() error { return a.attached.release() }
+
+func (c *Client) attachVolume(ctx context.Context, name string, options AttachOptions) (attachment, error) {
 	if options.IsResuming && options.ResumedID == 0 {
-		return nil, fmt.Errorf("attach volume %q: IsResuming requires ResumedID, from Device.GetAttachmentID", name)
+		return attachment{}, fmt.Errorf("attach volume %q: IsResuming requires ResumedID, from Device.GetAttachmentID", name)
 	}
 	deadline := getDeadline(ctx, DefaultOwnerTimeout)
 	if options.IsTakeover {
@@ -90,14 +122,10 @@ func (c *Client) AttachDevice(ctx context.Context, name string, options AttachOp
 		attached, err = c.addAttachment(ctx, name, options, deadline)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("attach volume %q: %w", name, err)
+		return attachment{}, fmt.Errorf("attach volume %q: %w", name, err)
 	}
-	attached.isForwarding = options.IsForwarding
-	device, err := c.openDevice(ctx, name, attached)
-	if err != nil {
-		return nil, errors.Join(err, attached.undoAddition(options))
-	}
-	return device, nil
+	attached.isForwarding, attached.isExclusive = options.IsForwarding, !options.IsShared
+	return attached, nil
 }
 
 func (c *Client) addAttachment(

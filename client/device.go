@@ -323,6 +323,14 @@ func (d *Device) enqueueRequest(request *Request, client *ForwardedClient) error
 	return nil
 }
 
+// answerFlush reports whether the owner has permitted the device to complete the flush request itself.
+func (d *Device) answerFlush(request *Request) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	isUsable := d.failure == nil && d.connection != nil
+	return isUsable && validateDeviceRequest(request, d.sizeBytes) == nil && d.connection.AnswerFlush()
+}
+
 // validateDeviceRequest refuses, among others, every request that nbd.Client.Submit would refuse.
 func validateDeviceRequest(request *Request, sizeBytes uint64) error {
 	switch request.Command {

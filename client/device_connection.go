@@ -92,6 +92,7 @@ func (d *Device) dialOwner(ctx context.Context, uri, ownerName string, isReplace
 		UseWriteNumbers:     true,
 		MinResentSequence:   d.getMinResentSequence(isReplacement),
 		UseForwarding:       d.attachment.isForwarding,
+		AnswersFlushes:      d.attachment.isExclusive,
 		UseNotices:          true,
 		UseBlockStatus:      true,
 		AdoptConnection:     d.client.wrapConnection,

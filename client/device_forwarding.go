@@ -36,7 +36,9 @@ func (d *Device) AddForwardedClient(confirmOpen func(isRequired bool) (isConfirm
 
 // SubmitRequest is Device.SubmitRequest for a request of the client.
 func (c *ForwardedClient) SubmitRequest(request *Request) {
-	if err := c.device.enqueueRequest(request, c); err != nil {
+	if request.Command == CommandFlush && c.device.answerFlush(request) {
+		request.CompleteRequest(nil)
+	} else if err := c.device.enqueueRequest(request, c); err != nil {
 		request.CompleteRequest(err)
 	}
 }

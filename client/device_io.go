@@ -50,7 +50,8 @@ func (d *Device) WriteZeroes(offset, length int64) error {
 }
 
 // FlushWrites returns, on a volume in synchronous mode, once every write acknowledged before the call
-// is durable in a second region.
+// is durable in a second region. In asynchronous mode an acknowledged write is already durable, so
+// an exclusive attachment usually answers without a request.
 func (d *Device) FlushWrites() error {
 	if err := d.executeRequest(&Request{Command: CommandFlush}); err != nil {
 		return fmt.Errorf("flush volume %q: %w", d.name, err)

@@ -92,6 +92,7 @@ func (d *Device) sendRequests() {
 	}
 	d.window.observeSequence(d.connection.GetNoticeSequence())
 	if d.replacement == nil && d.shouldReplaceConnection() {
+		d.connection.DeclineFlushPermission()
 		d.replacement = make(chan *nbd.Client, 1)
 		go d.dialReplacement(d.attemptContext, d.connection, d.replacement)
 	}

@@ -59,6 +59,8 @@ type ClientInfo struct {
 	// MinExcludingVersion comes from the private exclusion option, and is 0 without it. An exclusive
 	// attachment of at least that version excludes the client, even after its release.
 	MinExcludingVersion uint64
+	// CanAnswerFlushes means that the client has sent the private flush option.
+	CanAnswerFlushes bool
 	// IsQuery means NBD_OPT_INFO: the export gets no request.
 	IsQuery bool
 }

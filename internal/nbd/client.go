@@ -51,6 +51,7 @@ type Client struct {
 	slots           []requestSlot
 	freeSlotIndexes []uint32
 	serialNumber    uint64
+	localFlushes    localFlushes
 	// closeError wraps ErrDisconnected. Once it is set, no request is accepted.
 	closeError error
 }
@@ -58,6 +59,8 @@ type Client struct {
 type requestSlot struct {
 	request *Request
 	cookie  uint64
+	// sendTime is the result of localFlushes.getSendTime.
+	sendTime time.Time
 }
 
 func startClient(socket net.Conn, handshake *clientHandshake) *Client {
@@ -120,9 +123,16 @@ func (c *Client) GetError() error {
 //
 // The client uses request and its Data until OnComplete. A read is stored in Data if its capacity
 // suffices, and in a new buffer otherwise. OnComplete runs on the connection's receiving goroutine,
-// or inside SubmitRequest if the request is malformed or the connection has ended. When the connection
-// ends, pending requests complete in the order of submission with an error that wraps ErrDisconnected.
-func (c *Client) SubmitRequest(request *Request) { c.ForwardRequest(request, WriteOrigin{}) }
+// or inside SubmitRequest if the request is malformed, the connection has ended, or AnswerFlush permits it.
+// When the connection ends, pending requests complete in the order of submission with an error that
+// wraps ErrDisconnected.
+func (c *Client) SubmitRequest(request *Request) {
+	if request.Command == CommandFlush && request.Offset == 0 && request.Length == 0 && c.AnswerFlush() {
+		request.CompleteRequest(nil)
+		return
+	}
+	c.ForwardRequest(request, WriteOrigin{})
+}
 
 // ForwardRequest is SubmitRequest for a proxy. It ignores origin without the forwarding option.
 func (c *Client) ForwardRequest(request *Request, origin WriteOrigin) {
@@ -158,7 +168,7 @@ func (c *Client) enqueueRequest(request *Request, origin WriteOrigin) error {
 	c.freeSlotIndexes = c.freeSlotIndexes[:len(c.freeSlotIndexes)-1]
 	c.serialNumber++
 	header.cookie = c.serialNumber<<slotIndexBits | uint64(slotIndex)
-	c.slots[slotIndex] = requestSlot{request: request, cookie: header.cookie}
+	c.slots[slotIndex] = requestSlot{request, header.cookie, c.localFlushes.getSendTime(request.Command)}
 	if len(c.unsent.headers) == 0 {
 		c.writer.SendWakeup()
 	}
@@ -313,6 +323,9 @@ func (c *Client) findRequest(cookie uint64) (*Request, error) {
 func (c *Client) completeRequest(cookie uint64, request *Request, err error) {
 	slotIndex := uint32(cookie % MaxPendingRequestCount)
 	c.mutex.Lock()
+	if err == nil {
+		c.localFlushes.recordSuccess(c.slots[slotIndex].sendTime)
+	}
 	c.slots[slotIndex] = requestSlot{}
 	c.freeSlotIndexes = append(c.freeSlotIndexes, slotIndex)
 	c.mutex.Unlock()

@@ -19,7 +19,7 @@ const (
 )
 
 // DialOptions configures DialExport. The zero value is valid for a plaintext URI. The server must
-// accept each private option that is selected here, except for the session option.
+// accept each private option that is selected here, except for the session and flush options.
 type DialOptions struct {
 	// AdoptConnection, unless nil, gives the socket to a polling loop. That makes thousands of
 	// connections cheap, and OnComplete then shares a thread with all of them.
@@ -40,6 +40,9 @@ type DialOptions struct {
 	UseNotices bool
 	// UseForwarding negotiates the forwarding option, which needs SessionID and UseWriteNumbers.
 	UseForwarding bool
+	// AnswersFlushes offers the flush option, with which the server can permit the client to answer
+	// flushes. It needs SessionID and an exclusive AttachmentID. The server may refuse it.
+	AnswersFlushes bool
 	// UseBlockStatus negotiates structured replies and base:allocation, which CommandBlockStatus requires.
 	UseBlockStatus bool
 	// BitmapName, unless it is empty, replaces base:allocation with qemu:dirty-bitmap:BitmapName.
@@ -193,6 +196,11 @@ func (h *clientHandshake) negotiateExport() error {
 	}
 	if h.options.UseNotices {
 		if err := h.negotiateNotices(); err != nil {
+			return err
+		}
+	}
+	if h.options.AnswersFlushes {
+		if err := h.negotiateFlushes(); err != nil {
 			return err
 		}
 	}

@@ -87,6 +87,10 @@ func (r *replyReader) decodeHeader() (err error) {
 		r.expectBytes(r.header[simpleReplyBytes:sequenceReplyBytes], (*replyReader).decodeOrderNotice)
 		return nil
 	}
+	if magic == magicSequenceReply && r.cookie == flushNoticeCookie {
+		r.expectBytes(r.header[simpleReplyBytes:sequenceReplyBytes], (*replyReader).decodeFlushNotice)
+		return nil
+	}
 	if r.request, err = r.client.findRequest(r.cookie); err != nil {
 		return err
 	}

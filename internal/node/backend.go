@@ -43,7 +43,7 @@ func authorizeClient(info nbd.ClientInfo, usesTLS bool) (exports.Client, error) 
 		SessionID: info.SessionID, ConnectionNumber: info.ConnectionNumber, MinResentSequence: info.MinResentSequence,
 	}}
 	client.AttachmentID, client.IsQuery = info.AttachmentID, info.IsQuery
-	client.MinExcludingVersion = info.MinExcludingVersion
+	client.MinExcludingVersion, client.CanAnswerFlushes = info.MinExcludingVersion, info.CanAnswerFlushes
 	if !usesTLS {
 		return client, nil
 	}

@@ -14,8 +14,9 @@ import (
 type Connection struct {
 	// A connection replaces those with the same SessionID, if that is not 0, and a lower ConnectionNumber.
 	SessionID, ConnectionNumber uint64
-	// MinResentSequence and AttachmentID are those of nbd.ClientInfo.
+	// These are those of nbd.ClientInfo.
 	MinResentSequence, AttachmentID uint64
+	CanAnswerFlushes                bool
 }
 
 // Target selects a live volume, or its state in a snapshot or a drill.
@@ -57,6 +58,7 @@ type Handle struct {
 	isClientDraining func() bool
 	// isDraining means that attachmentState.drainingCounts includes the handle.
 	isDraining bool
+	permission handlePermission
 
 	// owner serves a live volume. It is nil for a read-only handle of pinnedSequence.
 	owner          *owner
@@ -86,6 +88,7 @@ func (e *Engine) OpenHandle(target Target, connection Connection, disconnect fun
 	}
 	h.limiter = g.openLimiter(target.Volume.Id)
 	g.handles.addHandle(h)
+	h.releaseFlushHolder()
 	g.publishTenant()
 	return h, nil
 }

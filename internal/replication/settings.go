@@ -20,6 +20,7 @@ func (g *group) applySettings() {
 	g.owner.upgradeHeldFlushes(catalog)
 	g.owner.upgradePendingWrites(catalog)
 	g.owner.noteAttachments(catalog)
+	g.owner.applyFlushPermissions(catalog)
 }
 
 func (g *group) publishTenant() { g.publishedTenant.Store(new(g.summary.tenant)) }

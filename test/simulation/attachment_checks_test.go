@@ -119,7 +119,7 @@ func (s *simulation) startHolder(g *groupModel, volumeID uint32, attachmentID ui
 		var session *clientSession
 		for end := s.now + duration; s.now < end && !s.clients.isStopped && !g.isVolumeDeleted(volumeID); {
 			if session == nil || session.hasEnded() {
-				session = s.openAttachedSession(g, g.record.FindVolumeByID(volumeID), attachmentID)
+				session = s.openHostSession(g, g.record.FindVolumeByID(volumeID), attachmentID)
 			} else {
 				s.continueSession(session)
 			}

@@ -106,6 +106,7 @@ func (s *simulation) observeGroup(t *term, id uint64, event quorum.Event) {
 	s.observeClone(g, previous)
 	s.observeSettings(g, previous)
 	s.checkAttachmentRecords(g)
+	s.checkHostFlushes(g, nil)
 	s.checkRequestsPending(g, previous)
 	for _, report := range record.Reports {
 		isItemized := report.IsComplete || report.ItemizationNote != ""

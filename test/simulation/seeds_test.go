@@ -48,6 +48,7 @@ var requiredPaths = []string{
 	"deletion sealed on a follower", "deleted name reused", "listing checked", "delayed copy of a request answered",
 	"takeover", "takeover across a change of epoch", "fenced holder refused", "client of a held volume refused",
 	"quorum rebuilt", "synchronous reply after an update", "quota checked",
+	"host may answer flushes", "write acknowledged beside an unrevoked host",
 	"handover from a stopping node", "return to the node", "return to the region",
 	"mirror promoted: node_loss", "mirror promoted: handover", "owner fenced in memory",
 	"resent write waited for its first attempt", "resent write had lost its reply",
@@ -99,6 +100,9 @@ func (s *simulation) runRandomScript(task *eventloop.Task) {
 	} else if s.hasChance(6) {
 		s.checkQuorumRebuild(task)
 		duration /= 2
+	}
+	if s.hasChance(12) {
+		s.tasks.SpawnTask(s.runModeSwitches)
 	}
 	s.runFaults(task, duration)
 	s.checkLiveness(task)

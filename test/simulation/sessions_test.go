@@ -21,6 +21,8 @@ type clientSession struct {
 	unanswered []*operation
 	// isLosingReplies lasts until the next connection.
 	isLosingReplies bool
+	// host is nil unless the session is that of openHostSession.
+	host *hostModel
 }
 
 func (s *simulation) openSession(g *groupModel, volume *wire.VolumeRecord) *clientSession {
@@ -31,6 +33,7 @@ func (s *simulation) openAttachedSession(g *groupModel, volume *wire.VolumeRecor
 	s.clients.lastSessionID++
 	session := &clientSession{group: g, volume: volume}
 	session.client.SessionID, session.client.AttachmentID = s.clients.lastSessionID, attachmentID
+	session.client.CanAnswerFlushes = !isOfEarlierRelease(attachmentID)
 	s.reconnectSession(session)
 	return session
 }
@@ -40,12 +43,14 @@ func (s *simulation) reconnectSession(session *clientSession) {
 	session.client.ConnectionNumber++
 	session.client.MinResentSequence = uint64(min(len(session.unanswered), 1))
 	session.isLosingReplies = false
+	session.host.dropPermission()
 	g, volume := session.group, session.volume
 	c := s.openExportAs(session.client, s.findNode(g.record.Owner.Node), g, volume, volume.GetExportName(), func(c *connection) {
 		if c != session.connection {
 			c.closeConnection()
 			return
 		}
+		s.watchPermission(session.host, c)
 		c.instance.observeAppends()
 		for index, previous := range session.unanswered {
 			session.unanswered[index] = s.resendWrite(c, previous)

@@ -58,6 +58,16 @@ func (x *Export) WatchSequences(notify func(sequence uint64)) {
 	x.loop.PostCallback(func() { x.handle.WatchSequences(notify) })
 }
 
+// WatchFlushPermission implements nbd.FlushDelegator.
+func (x *Export) WatchFlushPermission(notify func(nbd.FlushPermission)) {
+	x.loop.PostCallback(func() { x.handle.WatchFlushPermission(notify) })
+}
+
+// ReturnFlushPermission implements nbd.FlushDelegator.
+func (x *Export) ReturnFlushPermission(number uint64) {
+	x.loop.PostCallback(func() { x.handle.ReturnFlushPermission(number) })
+}
+
 // ThrottleRequest implements nbd.Throttler.
 func (x *Export) ThrottleRequest(command nbd.Command, length uint32, resume func()) (isDelayed bool) {
 	return x.handle.ThrottleRequest(command, length, resume)
@@ -115,6 +125,7 @@ func (x *Export) FindStage(ctx context.Context, request *nbd.Request, command nb
 
 var (
 	_ nbd.BaseLister      = (*Export)(nil)
+	_ nbd.FlushDelegator  = (*Export)(nil)
 	_ nbd.SequenceWatcher = (*Export)(nil)
 	_ nbd.StageFinder     = (*Export)(nil)
 	_ nbd.Throttler       = (*Export)(nil)

@@ -157,7 +157,7 @@
   edits:
     - file: internal/nbd/server_earlier_writes.go
       old: "if mayBeResent {"
-      new: "if false {"
+      new: "if mayBeResent && false {"
 - name: closed-handles-write-is-admitted
   rule: No write gets a sequence between a handle's close and the removal of its waiting writes
   package: ./internal/replication
