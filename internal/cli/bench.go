@@ -22,6 +22,7 @@ type benchFlags struct {
 	set                           loadgen.VolumeSet
 	size, workingSet, requestSize config.ByteSize
 	duration                      time.Duration
+	isDirect                      bool
 	isJSON                        *bool
 }
 
@@ -52,7 +53,9 @@ func newBenchCommand(app *application) *cobra.Command {
 	addLocalCopiesFlag(command, &f.set.LocalCopies)
 	addRemoteCopiesFlag(command, &f.set.RemoteCopies)
 	flags.StringVar(&f.set.Group, "group", "", "consistency group of all the volumes")
-	flags.IntVar(&f.set.ConnectionCount, "connections", 1, "connections to each volume")
+	flags.IntVar(&f.set.ConnectionCount, "connections", 1, "connections to each volume; more than 1 implies --direct")
+	flags.BoolVar(&f.isDirect, "direct", false,
+		"connect without the exclusive attachments that a host has, so that every flush goes to the owner")
 	flags.StringVar((*string)(&f.set.Workload), "workload", string(loadgen.WorkloadDatabase), fmt.Sprintf("one of %v", loadgen.Workloads))
 	flags.Var(&f.requestSize, "request-size", "request size of a workload other than database (default 4KiB, or 1MiB if sequential)")
 	flags.Float64Var(&f.set.Rate, "rate", 10000, "open-loop load in written 4 KiB blocks/s, or read blocks/s if the workload only reads")
@@ -92,6 +95,7 @@ func (f *benchFlags) buildOptions(command *cobra.Command) error {
 	}
 	f.set.SizeBytes, f.set.WorkingSetBytes = uint64(f.size), uint64(f.workingSet)
 	f.set.RequestBytes = uint32(min(f.requestSize, math.MaxUint32))
+	f.set.IsAttached = !f.isDirect && f.set.ConnectionCount == 1
 	f.options.Sets = []loadgen.VolumeSet{f.set}
 	return f.options.ValidateOptions()
 }

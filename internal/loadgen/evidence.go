@@ -158,7 +158,10 @@ func (v *volume) probeOutdatedExport(ctx context.Context, outdated *epochvolv1.V
 		return
 	}
 	uri.ExportName = outdatedURI.ExportName
-	nbdClient, err := nbd.DialExport(ctx, uri.String(), nbd.DialOptions{TLSConfig: v.run.network.GetNBDClientTLSConfig(listing.GetNode())})
+	nbdClient, err := nbd.DialExport(ctx, uri.String(), nbd.DialOptions{
+		TLSConfig:    v.run.network.GetNBDClientTLSConfig(listing.GetNode()),
+		AttachmentID: v.getAttachmentID(), // Only the name must cause the refusal.
+	})
 	if err == nil {
 		_ = nbdClient.Close()
 	}
@@ -276,7 +279,7 @@ func (r *Run) readResizedVolumes(ctx context.Context) error {
 
 // recordReads performs reads on a connection of their own. Only the history checker verifies them.
 func (v *volume) recordReads(ctx context.Context, listing *epochvolv1.Volume, uri, snapshotName string, reads []nbd.Request) error {
-	c, err := v.run.dialConnection(ctx, listing, uri, snapshotName, nbd.DialOptions{})
+	c, err := v.run.dialConnection(ctx, listing, uri, snapshotName, nbd.DialOptions{AttachmentID: v.getAttachmentID()})
 	if err != nil {
 		return err
 	}

@@ -94,6 +94,9 @@ type VolumeSet struct {
 	WorkingSetBytes uint64
 	// ConnectionCount is the number of connections to each volume.
 	ConnectionCount int
+	// IsAttached holds each volume with an exclusive attachment, as a host does. The owner then
+	// permits the connection to answer asynchronous flushes. It requires one connection.
+	IsAttached bool
 }
 
 // ValidateOptions returns an error that names the first invalid value. It does not contact the cluster.
@@ -169,6 +172,8 @@ func (s *VolumeSet) applyDefaults() error {
 		return fmt.Errorf("working set is %d bytes, expected at least 1 MiB for each of %d volumes and at most 1 TiB", s.WorkingSetBytes, s.Count)
 	case s.ConnectionCount < 1 || s.ConnectionCount > maxConnectionCount:
 		return fmt.Errorf("connection count is %d, expected 1 to %d", s.ConnectionCount, maxConnectionCount)
+	case s.IsAttached && s.ConnectionCount > 1:
+		return fmt.Errorf("connection count is %d, expected 1 for attached volumes", s.ConnectionCount)
 	}
 	return nil
 }

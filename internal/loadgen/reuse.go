@@ -43,7 +43,7 @@ func (r *Run) checkReusedVolumes(ctx context.Context) error {
 
 // readFirstContent decodes the first sector that is not zero, or returns ContentZero.
 func (v *volume) readFirstContent(ctx context.Context, listing *epochvolv1.Volume) (history.Content, error) {
-	options := nbd.DialOptions{UseBlockStatus: true}
+	options := nbd.DialOptions{UseBlockStatus: true, AttachmentID: v.getAttachmentID()}
 	connection, err := nbd.DialOwner(ctx, listing.GetUri(), listing.GetNode(), v.run.network.GetNBDClientTLSConfig, options)
 	if err != nil {
 		return 0, err

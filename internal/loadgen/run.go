@@ -286,7 +286,7 @@ func (r *Run) Close() error {
 	r.stopLoad()
 	r.stopSupervisors()
 	r.stopWatchers()
-	err := r.closeHistory()
+	err := errors.Join(r.closeHistory(), r.releaseVolumes())
 	if !r.options.Keep {
 		err = errors.Join(err, r.deleteVolumes())
 	}

@@ -76,6 +76,7 @@ func (v *volume) superviseSessions(ctx context.Context) {
 	for dialCount := uint64(1); ctx.Err() == nil; dialCount++ {
 		current, err := v.dialSession(ctx, sessionID, dialCount)
 		if err != nil {
+			err = v.replaceFencedAttachment(ctx, err)
 			v.run.lastDialError.Store(&err)
 			select {
 			case <-ctx.Done():
@@ -131,6 +132,7 @@ func (v *volume) dialSession(ctx context.Context, sessionID, dialCount uint64) (
 	v.mutex.Unlock()
 	for index := range uint64(v.set.ConnectionCount) {
 		options := nbd.DialOptions{SessionID: sessionID + index, ConnectionNumber: dialCount}
+		options.AttachmentID, options.AnswersFlushes = v.getAttachmentID(), v.set.IsAttached
 		c, err := v.run.dialConnection(ctx, s.listing, s.listing.GetUri(), "", options)
 		if err != nil {
 			s.closeConnections()

@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/client"
 	"github.com/epochvol/epochvol/internal/clock"
 	"github.com/epochvol/epochvol/internal/history"
 	"github.com/epochvol/epochvol/internal/nbd"
@@ -64,6 +66,8 @@ type volume struct {
 	// actionRate is the open-loop load in actions per second, outside a burst.
 	actionRate                  float64
 	pipelineDepth, backlogLimit int
+	// attachment is nil unless set.IsAttached.
+	attachment atomic.Pointer[client.Attachment]
 	// listingSignal wakes the supervisor after listing has changed.
 	listingSignal chan struct{}
 
