@@ -7,8 +7,8 @@ import (
 	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
 )
 
-// attachPermittedDevice returns an exclusive device that has just answered a flush, and its owner.
-func attachPermittedDevice(t *testing.T) (*Device, *nbdtest.DelegatingBackend, *nbdtest.Volume) {
+// attachPermittedDevice returns an exclusive device that has just answered a flush, and its owner's volume.
+func attachPermittedDevice(t *testing.T) (*Device, *nbdtest.Volume) {
 	f := startDeviceFixture(t)
 	nbdtest.RequireSuccess(t, f.device.Close())
 	owner := nbdtest.NewDelegatingBackend(f.owner.backend)
@@ -23,11 +23,11 @@ func attachPermittedDevice(t *testing.T) (*Device, *nbdtest.DelegatingBackend, *
 		nbdtest.RequireSuccess(t, device.FlushWrites())
 		return owner.FlushCount.Load() == earlierCount
 	})
-	return device, owner, f.owner.volume
+	return device, f.owner.volume
 }
 
 func TestPermittedDeviceRefusesInvalidAndLateFlushes(t *testing.T) {
-	device, _, _ := attachPermittedDevice(t)
+	device, _ := attachPermittedDevice(t)
 	nbdtest.RequireError(t, device.executeRequest(&Request{Command: CommandFlush, Length: 1}), ErrInvalid)
 	nbdtest.RequireSuccess(t, device.Close())
 	nbdtest.RequireError(t, device.FlushWrites(), ErrDeviceClosed)
@@ -35,7 +35,7 @@ func TestPermittedDeviceRefusesInvalidAndLateFlushes(t *testing.T) {
 
 // The owner takes an acknowledgement on the next connection for the whole attachment.
 func TestDeviceAnswersNoFlushWhileItReplacesItsConnection(t *testing.T) {
-	device, _, volume := attachPermittedDevice(t)
+	device, volume := attachPermittedDevice(t)
 	held := volume.HoldRequests()
 	canceled := device.AddForwardedClient(func(bool) (bool, error) { return true, nil })
 	canceled.SubmitRequest(&Request{Command: CommandTrim, Length: 1, OnComplete: func(*Request) {}})

@@ -107,6 +107,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [The NBD server's socket I/O and backpressure](nbd-server.md)
 - [Memory for clients, and volume limits](client-memory.md)
 - [Exclusive attachments](exclusive-attachments.md)
+- [Flushes that the host answers](host-flushes.md)
 - [One process for a host's attachments](host-attachments.md)
 - [A block device of the kernel](kernel-device.md)
 - [What a host knows after a kill or a crash](host-state-after-a-crash.md)

@@ -239,6 +239,15 @@ func TestRemoteClientSurvivesEightChangesOfOwner(t *testing.T) {
 		writeDuringFaults(t, (*gatedOwner).moveVolume), "connection closed before the reply")
 }
 
+func TestSharedAttachmentKeepsOrderAndProgressAfterAClosedClient(t *testing.T) {
+	owner := startGatedOwner(t)
+	proxy := startSharedProxy(t, owner.controller, false)
+	nbdtest.RequireSuccess(t, checkSuccessorOfClosedClient(t, owner, proxy))
+	guest := dialWriter(t, proxy.URI)
+	dialWriter(t, owner.getURI())
+	requireWrite(t, guest)
+}
+
 func TestOwnerWithoutThePresentForwardingVersionIsRefusedWithTheUpgradeStep(t *testing.T) {
 	owner := startGatedOwner(t)
 	owner.hasPreviousVersion.Store(true)

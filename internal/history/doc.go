@@ -68,7 +68,8 @@ package history
 //   - A history whose generator was killed lacks the writes that were in flight, and is refused. So
 //     is one whose generator reached no controller at its end.
 //   - The generator lists each volume's mode every 2 s. A flush counts as synchronous only if the
-//     listings before and after it agree.
+//     listings before and after it agree. One that the generator's connection answers itself is
+//     recorded and checked like any other.
 //   - A history does not show whether receipts, fenced deletions and the order of commands work.
 //     The simulation checks those.
 //   - A report's items are checked only if it is complete when the run ends.

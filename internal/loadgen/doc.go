@@ -7,6 +7,10 @@ package loadgen
 // `--keep` is set. If another volume takes the name of one during the run, the run fails and leaves
 // that volume alone. Progress goes to standard error and the result to standard output. `epochvol
 // bench --help` lists every flag.
+//
+// It attaches each volume exclusively, as a host does, so its connections answer asynchronous
+// flushes with the same code as a host's. It has no local proxy, as the Go client has none. With
+// `--direct` or more than one connection it takes no attachment, and the owner answers every flush.
 
 // # Load
 //

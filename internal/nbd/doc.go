@@ -156,7 +156,8 @@ package nbd
 //   - Request flag `0x8000`. Sender: Proxy. Content: This is the client's first read, block status
 //     or write.
 //   - `EPVR` reply with cookie 1. Sender: Node. Content: The accept count, as its sequence, after
-//     each new client. Its epoch is 0, or the number of a write that waits for a confirmation.
+//     each new client, to the volume's 32 newest proxies. Its epoch is 0, or the number of a write
+//     that waits for a confirmation.
 //   - Command `0x4544`, without a reply. Sender: Proxy. Content: A write number, as its offset,
 //     that the next confirmation discards. The node answers that write with `ECANCELED`.
 //   - Command `0x4543`, the confirmation. Sender: Proxy. Content: A write number, as its offset.
@@ -188,3 +189,21 @@ package nbd
 // node then reports the group's newest acknowledged sequence every 100 ms if it has changed, and
 // every 512th one at once, as an `EPVR` reply with cookie 0. An idle client needs these for its
 // minimum resent sequence.
+
+// # The flush option
+//
+// Option `0x4550564c` (`EPVL`) needs `EPVS`, and has only a version of 4 bytes, which is 1. With it
+// the node can permit the holder of an exclusive attachment to answer flushes itself. It still
+// advertises flush and FUA. A node of 0.5.0 refuses the option, and the client continues without it.
+//
+// An `EPVR` reply with cookie 2 carries the permission: its epoch is 1 for a grant and 0 for a
+// revocation, and its sequence is a number that rises. The first follows the handshake. The client
+// acknowledges each revocation with command `0x4552`, which has the number as its offset and no
+// reply. It answers no flush from then until the next grant.
+//
+// The permission ends with its connection. The node takes an acknowledgement, or a session without
+// the option, for the whole attachment. So a holder must use one session, and stop answering flushes
+// before it opens that session's next connection.
+//
+// This package's client answers a flush only within 500 ms after it sent a write that was
+// acknowledged, and at most 64 of them until the next such write.

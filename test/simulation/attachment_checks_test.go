@@ -120,7 +120,7 @@ func (s *simulation) startHolder(g *groupModel, volumeID uint32, attachmentID ui
 		for end := s.now + duration; s.now < end && !s.clients.isStopped && !g.isVolumeDeleted(volumeID); {
 			if session == nil || session.hasEnded() {
 				session = s.openHostSession(g, g.record.FindVolumeByID(volumeID), attachmentID)
-			} else {
+			} else if !session.host.isPaused {
 				s.continueSession(session)
 			}
 			task.SleepFor(s.chooseDuration(time.Millisecond, 400*time.Millisecond))

@@ -146,7 +146,7 @@ func (s *simulation) runModeSwitches(task *eventloop.Task) {
 	}
 	s.startHolder(g, volume.Id, request.Added.Id, time.Minute)
 	for {
-		task.SleepFor(s.chooseDuration(0, 3*time.Second))
+		task.SleepFor(s.chooseDuration(0, 2*time.Second))
 		if !s.faults.isActive || g.isVolumeDeleted(volume.Id) {
 			return
 		}
@@ -158,13 +158,13 @@ func (s *simulation) runModeSwitches(task *eventloop.Task) {
 func (s *simulation) switchModeRandomly(task *eventloop.Task, g *groupModel, name string) {
 	for _, host := range g.hosts {
 		host.returnDelay = s.chooseDuration(0, chooseItem(s, time.Millisecond, 3*time.Second))
-		if s.hasChance(50) {
+		if s.hasChance(80) {
 			host.isPaused = true
-			s.scheduleEvent(s.chooseDuration(0, 10*time.Second), func() { s.resumeHost(host) })
+			s.scheduleEvent(s.chooseDuration(0, 20*time.Second), func() { s.resumeHost(host) })
 		}
 	}
 	request := &epochvolv1.UpdateVolumeRequest{RequestId: s.random.Uint64(), Name: name, Mode: "sync"}
-	if g.record.FindVolume(name).GetIsSynchronous() {
+	if g.record.FindVolume(name).GetIsSynchronous() && s.hasChance(50) {
 		request.Mode = "async"
 	}
 	_, _ = callTerm(s.chooseTerm(), task, (*coordinator.Coordinator).UpdateVolume, request)

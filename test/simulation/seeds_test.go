@@ -48,7 +48,7 @@ var requiredPaths = []string{
 	"deletion sealed on a follower", "deleted name reused", "listing checked", "delayed copy of a request answered",
 	"takeover", "takeover across a change of epoch", "fenced holder refused", "client of a held volume refused",
 	"quorum rebuilt", "synchronous reply after an update", "quota checked",
-	"host may answer flushes", "write acknowledged beside an unrevoked host",
+	"host may answer flushes",
 	"handover from a stopping node", "return to the node", "return to the region",
 	"mirror promoted: node_loss", "mirror promoted: handover", "owner fenced in memory",
 	"resent write waited for its first attempt", "resent write had lost its reply",
@@ -58,7 +58,7 @@ var requiredPaths = []string{
 
 // About 1% of the seeds reach each of rarePaths, so the fixed seeds could miss one by chance.
 // A scenario requires each with requirePath, and so does a run of at least minLongSeedCount seeds.
-var rarePaths = []string{"fork decreased", "log: repaired a corrupt block"}
+var rarePaths = []string{"fork decreased", "log: repaired a corrupt block", "write acknowledged beside an unrevoked host"}
 
 const minLongSeedCount = 5000
 

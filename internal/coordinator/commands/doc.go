@@ -24,7 +24,8 @@ package commands
 // Flag: when the command returns
 //   - `--mode sync`: Every later flush is synchronous and covers all earlier writes, on open
 //     connections too. Unless you have set `--remote-copies`, a second remote copy follows in the
-//     background.
+//     background. If a host may have answered the volume's flushes, another region also has the
+//     group's earlier writes: see replication/host_flushes.go.
 //   - `--mode async`: Flushes no longer wait for another region.
 //   - `--max-iops N`, `--max-bandwidth SIZE`: The volume has its own limit, which survives a
 //     failover. `none` or `0` means no limit, and `default` returns to the tenant's. `volume
