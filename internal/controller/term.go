@@ -111,14 +111,13 @@ func (c *controller) newCoordinatorOptions(ctx context.Context, loop eventloop.L
 		},
 		CallNode: func(node *wire.NodeRecord, request *wire.NodeRequest, timeout time.Duration, done func(*wire.NodeResponse, error)) {
 			call := &wire.RelayRequest{ControlAddress: node.ControlAddress, Region: node.Region, Request: request}
-			var response *wire.NodeResponse
-			var err error
-			loop.RunBlocking(func() {
+			go func() {
 				ctx, cancel := network.WithProgressTimeout(ctx, timeout)
 				defer cancel()
-				response, err = c.router.callNode(ctx, call)
+				response, err := c.router.callNode(ctx, call)
 				c.metrics.countNodeCall(call.Region, err)
-			}, func() { done(response, err) })
+				done(response, err)
+			}()
 		},
 	}
 }

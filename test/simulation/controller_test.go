@@ -279,7 +279,7 @@ func (t *term) callNode(record *wire.NodeRecord, request *wire.NodeRequest, time
 	finish := func(response *wire.NodeResponse, err error) {
 		if !isAnswered {
 			isAnswered = true
-			t.PostCallback(func() { done(response, err) })
+			done(response, err)
 		}
 	}
 	transferTime := s.getTransferTime(request)

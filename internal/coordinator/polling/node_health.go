@@ -142,7 +142,8 @@ func endProbations(r *clusterstate.Region, now time.Duration) {
 // hasAlternative reports whether another node of the region has been up recently, and is neither draining nor stopping.
 func hasAlternative(n *clusterstate.Node, now time.Duration) bool {
 	return slices.ContainsFunc(n.Region.Nodes, func(other *clusterstate.Node) bool {
-		return other != n && !other.Record.IsDraining && !other.IsStopping() && now-other.LastUpTime < clusterstate.ConnectTimeout
+		return other != n && !other.Record.IsDraining && !other.IsStopping() &&
+			other.IsWithin(clusterstate.ConnectTimeout, other.LastUpTime, now)
 	})
 }
 

@@ -146,9 +146,8 @@ func (c *Poller) CreateAssignment(n *clusterstate.Node) *wire.Assignment {
 	return assignment
 }
 
-// applyStatus applies all of status but its groups.
-func (c *Poller) applyStatus(n *clusterstate.Node, status *wire.NodeStatus) {
-	now := c.GetTime()
+// applyStatus applies all of status but its groups. now is when it arrived.
+func (c *Poller) applyStatus(n *clusterstate.Node, status *wire.NodeStatus, now time.Duration) {
 	if status.ProcessId != n.Status.GetProcessId() {
 		c.noteNewProcess(n, now)
 	}

@@ -112,7 +112,8 @@ func (c *Poller) runPollCall(task *eventloop.Task, n *session, call *pollCall) {
 		defer func() { n.calls.isAwaitingGroups = false }()
 	}
 	timeout := clusterstate.PollTimeout + clusterstate.RecordTimeout*time.Duration(len(request.Assignment.GetGroups()))
-	response, err := c.CallNode(task, n.Node, &wire.NodeRequest{Kind: &wire.NodeRequest_Synchronize{Synchronize: request}}, timeout)
+	nodeRequest := &wire.NodeRequest{Kind: &wire.NodeRequest_Synchronize{Synchronize: request}}
+	response, arrival, err := c.CallNodeWithArrival(task, n.Node, nodeRequest, timeout)
 	call.isDone, call.hasFailed, n.calls.wasAnswered = true, err != nil, response != nil
 	n.Wakeup.NotifyWaiters()
 	if request.Assignment != nil {
@@ -131,7 +132,7 @@ func (c *Poller) runPollCall(task *eventloop.Task, n *session, call *pollCall) {
 		n.WasPolled = true
 		c.StateChanged.NotifyWaiters()
 	}
-	if response.GetStatus() != nil && c.applyPollReply(n, call, response.Status) {
+	if response.GetStatus() != nil && c.applyPollReply(n, call, response.Status, arrival) {
 		c.registerNode(task, n.Node)
 		c.announceStop(n)
 	}
@@ -139,14 +140,16 @@ func (c *Poller) runPollCall(task *eventloop.Task, n *session, call *pollCall) {
 
 // applyPollReply applies each part of status that is newer than the part that it replaces, since
 // a node can serve overlapping calls in any order. It reports whether status has become n.status.
-func (c *Poller) applyPollReply(n *session, call *pollCall, status *wire.NodeStatus) (isNewest bool) {
+func (c *Poller) applyPollReply(
+	n *session, call *pollCall, status *wire.NodeStatus, arrival clusterstate.Arrival,
+) (isNewest bool) {
 	defer c.StateChanged.NotifyWaiters()
-	now := c.GetTime()
+	now := max(arrival.Time, n.ReplyTime) // Overlapping calls can reach the loop in either order.
 	stamp := replyStamp{arrivalTime: now, processID: status.ProcessId, nodeNanoseconds: status.MonotonicNanoseconds}
 	if isNewest = stamp.isNewerThan(n.calls.statusStamp, call.startTime); isNewest {
 		n.calls.statusStamp = stamp
-		n.Clock.AddSample(status.ProcessId, clusterstate.ClockSample{NodeNanoseconds: status.MonotonicNanoseconds, RequestUnixNanoseconds: call.startUnixNanoseconds, ReplyUnixNanoseconds: c.GetUnixNanoseconds()})
-		c.applyStatus(n.Node, status)
+		n.Clock.AddSample(status.ProcessId, clusterstate.ClockSample{NodeNanoseconds: status.MonotonicNanoseconds, RequestUnixNanoseconds: call.startUnixNanoseconds, ReplyUnixNanoseconds: arrival.UnixNanoseconds})
+		c.applyStatus(n.Node, status, now)
 	}
 	isCurrentProcess := status.ProcessId == n.Status.ProcessId && c.isFromRegisteredProcess(n.Node, status)
 	if call.requestsGroups() && isCurrentProcess && stamp.isNewerThan(n.calls.groupStamp, call.startTime) {

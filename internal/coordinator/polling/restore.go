@@ -21,7 +21,7 @@ func isRestored(n *clusterstate.Node) bool {
 func (c *Poller) isAwaitingPeers(n *clusterstate.Node) (isAwaiting bool) {
 	now := c.GetTime()
 	// A former follower may have the only evidence, and a new controller has yet to ask it.
-	isAwaiting = now-c.ObservationStart < clusterstate.ReplyTimeout &&
+	isAwaiting = c.IsObservationNew(now) &&
 		slices.ContainsFunc(c.NodeList, func(peer *clusterstate.Node) bool { return !peer.WasPolled })
 	var names []string
 	for _, g := range n.Groups {
@@ -30,7 +30,7 @@ func (c *Poller) isAwaitingPeers(n *clusterstate.Node) (isAwaiting bool) {
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
 		peer := c.Nodes[name]
-		mayAnswer := peer.IsReachable(now) || !peer.HasReplied(now) && now-c.ObservationStart < clusterstate.ReplyTimeout
+		mayAnswer := peer.IsReachable(now) || !peer.HasReplied(now) && c.IsObservationNew(now)
 		if peer != nil && mayAnswer && peer.GroupRequestTime < n.ProcessTime {
 			isAwaiting, peer.IsRefreshRequested = true, true
 			peer.Wakeup.NotifyWaiters()
