@@ -37,11 +37,14 @@ func (c *controller) runTerm(leadership *quorum.Leadership) {
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
 		c.member.WatchRecords(ctx, func(update quorum.Update) {
-			isApplied := t.runOnLoop(ctx, func() {
+			isApplied := t.awaitOnLoop(ctx, func(finish func()) {
 				if t.coordinator == nil {
 					t.coordinator = coordinator.NewCoordinator(c.newCoordinatorOptions(ctx, t.loop))
 				}
-				t.coordinator.ApplyUpdate(update)
+				t.coordinator.SpawnTask(func(task *eventloop.Task) {
+					t.coordinator.ApplyInSlices(task, update)
+					finish()
+				})
 			})
 			c.progressCount.Add(1)
 			if isApplied && update.IsSnapshot {

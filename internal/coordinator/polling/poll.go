@@ -44,6 +44,7 @@ func (c *Poller) applyGroupReport(n *clusterstate.Node, status *wire.NodeStatus,
 	for _, g := range n.OwnedGroups {
 		if g.StatusTime != now {
 			c.ActivateGroup(g)
+			c.recoverer.QueueGroup(g)
 		}
 	}
 }
@@ -67,6 +68,9 @@ func (c *Poller) applyGroupStatuses(statuses []*wire.GroupStatus, now time.Durat
 		g.MirrorFailTime = clusterstate.TrackFailure(g.MirrorFailTime, status.IsMirrorUnresponsive, now)
 		if !planner.IsStatusSteady(status, g.Record) {
 			c.ActivateGroup(g)
+		}
+		if !status.IsServing {
+			c.recoverer.QueueGroup(g)
 		}
 	}
 	return appliedCount

@@ -47,8 +47,8 @@
   rule: An owner's restart waits for a follower that is starting
   test: TestRegionDoesNotWaitForGroupWhoseRecoveryWaitsForIt
   edits:
-    - file: internal/coordinator/planner/planner.go
-      old: "c.HasStartingFollower(g, now)"
+    - file: internal/coordinator/recovery/blockers.go
+      old: "c.HasStartingFollower(r.Group, now)"
       new: "false"
 - name: return-after-region-loss
   rule: The operator decides on the return to a region that has failed
@@ -76,7 +76,7 @@
   rule: A region stays resyncing while it may get a standby's role back
   test: TestRegionThatWasNotChosenWaitsForItsFormerStandby
   edits:
-    - file: internal/coordinator/planner/planner.go
+    - file: internal/coordinator/planner/pass.go
       old: "c.allocator.FindReturningStandbyRegion(g, placement); r != nil"
       new: "c.allocator.FindReturningStandbyRegion(g, placement); false"
 - name: last-async-sequence-too-low

@@ -69,7 +69,7 @@
   rule: The promotion of a group without an owner completes its standby in a resyncing region
   test: TestRegionWaitsForGroupThatNeedsPromotion
   edits:
-    - file: internal/coordinator/recovery/recovery.go
+    - file: internal/coordinator/recovery/blockers.go
       old: " && c.FindRecoveryCause(r.Group, now) == clusterstate.CauseNone:"
       new: ":"
 - name: witness-awaits-its-region
@@ -268,7 +268,7 @@
   test: TestSilenceBeforeTheEpochPromotesNoMirror
   edits:
     - file: internal/coordinator/recovery/promotion_trigger.go
-      old: "now-g.EpochTime < clusterstate.OwnerSilenceTimeout"
+      old: "c.GetObservedAge(g.EpochTime, now) < clusterstate.OwnerSilenceTimeout"
       new: "now < g.EpochTime"
 - name: restart-ignores-mirror-position
   rule: An owner below its mirror's stored position is not intact
