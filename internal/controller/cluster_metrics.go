@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/epochvol/epochvol/internal/coordinator"
+	"github.com/epochvol/epochvol/internal/eventloop"
 )
 
 const collectTimeout = 2 * time.Second
@@ -26,7 +27,9 @@ func (c clusterCollector) Collect(output chan<- prometheus.Metric) {
 	defer cancel()
 	var values coordinator.Metrics
 	t := c.controller.getConfirmedTerm()
-	hasValues := t != nil && t.runOnLoop(ctx, func() { values = t.coordinator.GetMetrics() })
+	hasValues := t != nil && t.RunTask(ctx, func(active *coordinator.Coordinator, task *eventloop.Task) {
+		values = active.GetMetrics(task)
+	})
 	addGauge := func(name, help string, value float64, labels prometheus.Labels) {
 		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, labels), prometheus.GaugeValue, value)
 	}

@@ -60,14 +60,6 @@ func (c *controller) runTerm(leadership *quorum.Leadership) {
 	c.Logger.Info("controller is no longer active")
 }
 
-// runOnLoop returns true once callback has run, or false if ctx is done or the term ends first.
-func (t *term) runOnLoop(ctx context.Context, callback func()) bool {
-	return t.awaitOnLoop(ctx, func(finish func()) {
-		callback()
-		finish()
-	})
-}
-
 // awaitOnLoop calls start on the loop, and returns true once that has caused a call of finish.
 // It returns false if ctx is done or the term ends first, and then start may still run.
 func (t *term) awaitOnLoop(ctx context.Context, start func(finish func())) bool {

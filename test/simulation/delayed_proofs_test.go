@@ -94,7 +94,7 @@ func TestFullCopyCountIsUnknownWhileTheMirrorsReportsAreOutdated(t *testing.T) {
 		})
 		c.waitUntilTrue("the record changes", func() bool { return c.group.record.Version > version })
 		c.task.SleepFor(100 * time.Millisecond)
-		metrics := c.quorum.leader.coordinator.GetMetrics()
+		metrics := c.getClusterMetrics()
 		if metrics.FullCopyCounts["unknown"] != 1 {
 			c.reportFailure("FullCopyCounts=%v, expected one unknown volume", metrics.FullCopyCounts)
 		}

@@ -102,7 +102,7 @@ func (c *statusChecker) checkAnswers(task *eventloop.Task) {
 	) (*epochvolv1.ListVolumesResponse, error) {
 		listing, err := active.ListVolumes(task, request)
 		if err == nil {
-			active.GetMetrics() // GetStatus shares this summary, and so describes the same instant.
+			active.GetMetrics(task) // GetStatus shares this summary, and so describes the same instant.
 			status, err = active.GetStatus(task, &epochvolv1.GetStatusRequest{})
 		}
 		return listing, err

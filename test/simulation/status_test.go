@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/coordinator"
+	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -72,7 +73,7 @@ func TestFullCopyCountIsUnknownUntilEachNodeIsJudged(t *testing.T) {
 		if volume.FullCopyCount != nil || volume.MinFullCopyCount == 0 {
 			c.reportFailure("expected only min_full_copy_count: %v", volume)
 		}
-		if counts := c.quorum.leader.coordinator.GetMetrics().FullCopyCounts; counts["unknown"] != 1 || counts["0"]+counts["1"]+counts["2"] != 0 {
+		if counts := c.getClusterMetrics().FullCopyCounts; counts["unknown"] != 1 || counts["0"]+counts["1"]+counts["2"] != 0 {
 			c.reportFailure("FullCopyCounts=%v, expected one unknown", counts)
 		}
 		c.task.SleepFor(lossWindow)
@@ -163,7 +164,7 @@ func TestMoveCountIncludesFailoverWhoseCommitTimesOut(t *testing.T) {
 		c.failHomeRegion()
 		c.quorum.lateCommitDelay = 0
 		c.task.SleepFor(lossWindow)
-		if metrics := c.quorum.leader.coordinator.GetMetrics(); metrics.MoveCounts["region_loss"] != 1 || metrics.RecoveryCount != 1 {
+		if metrics := c.getClusterMetrics(); metrics.MoveCounts["region_loss"] != 1 || metrics.RecoveryCount != 1 {
 			c.reportFailure("MoveCounts=%v RecoveryCount=%d, expected one region_loss", metrics.MoveCounts, metrics.RecoveryCount)
 		}
 	})
@@ -208,4 +209,16 @@ func TestFormerMirrorKeepsVolumeDegraded(t *testing.T) {
 		}
 		c.requireProtection("degraded")
 	})
+}
+
+// getClusterMetrics returns what a scrape of the active controller would.
+func (c *scenario) getClusterMetrics() (metrics coordinator.Metrics) {
+	active := c.quorum.leader.coordinator
+	c.task.AwaitCallback(func(wake func()) {
+		active.SpawnTask(func(task *eventloop.Task) {
+			metrics = active.GetMetrics(task)
+			wake()
+		})
+	})
+	return metrics
 }

@@ -18,7 +18,7 @@
   edits:
     - file: internal/coordinator/planner/inspection.go
       old: "n != nil && n.Region == target && !c.recoverer.HasUnlistedCandidate(g) {"
-      new: "n != nil && n.Region == target || g.BlockedReason != \"\" {"
+      new: "n != nil && n.Region == target || c.recoverer.GetBlockedReason(g) != \"\" {"
 - name: region-ignores-snapshots
   rule: A region waits for a comparison of its standbys' snapshots
   test: TestRegionWaitsForStandbyWithDivergentSnapshot

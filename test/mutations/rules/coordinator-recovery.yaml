@@ -24,7 +24,7 @@
   rule: Without the owner, every remote follower must be sealed
   test: TestOwnerWithWitnessLeaseIsNotReplaced
   edits:
-    - file: internal/coordinator/recovery/recovery.go
+    - file: internal/coordinator/recovery/blockers.go
       old: "&& len(blocking) > 0:"
       new: "&& len(blocking) > 1:"
     - file: internal/coordinator/recovery/fork.go

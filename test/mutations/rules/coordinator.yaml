@@ -106,7 +106,7 @@
   edits:
     - file: internal/coordinator/cache.go
       old: "g.VolumesVersion = record.Version"
-      new: "g.VolumesVersion, g.Detection = record.Version, nil"
+      new: "g.VolumesVersion = record.Version\n\t\tc.recoverer.ForgetEpoch(g)"
 - name: probation-spares-second-node
   rule: A node on probation counts for the limit of slow nodes
   package: ./internal/coordinator
