@@ -155,6 +155,9 @@ var faultKinds = []faultKind{
 	{"controller pause", func(s *simulation, _ *node, duration time.Duration) {
 		s.pauseProcess(s.quorum.leader.process, duration)
 	}},
+	{"late controller", func(s *simulation, _ *node, duration time.Duration) {
+		s.delayController(chooseItem(s, 5*time.Millisecond, 200*time.Millisecond, time.Second), duration)
+	}},
 	{"watch stall", func(s *simulation, _ *node, duration time.Duration) {
 		s.incrementFor(&s.quorum.leader.watchStallCount, duration)
 	}},

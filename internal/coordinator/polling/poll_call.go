@@ -72,7 +72,8 @@ func (c *Poller) pollNode(task *eventloop.Task, n *session) {
 func (c *Poller) createPollRequest(n *session, now time.Duration) *wire.SynchronizeRequest {
 	request := &wire.SynchronizeRequest{Registration: c.createRegistration(n.Node), UnansweringOwners: c.planner.UnansweringOwners}
 	// A first assignment counts as contact, so a short call must have shown that the node runs.
-	if !n.calls.isSendingAssignment && (n.calls.wasAnswered || n.Status.GetRevision() != 0) {
+	// A silent node gets none: after a failover, each of its polls would encode thousands of records.
+	if !n.calls.isSendingAssignment && (n.calls.wasAnswered || n.Status.GetRevision() != 0 && n.HasReplied(now)) {
 		request.Assignment = c.CreateAssignment(n.Node)
 	}
 	request.LateRegions = c.listLateRegions(n.Region, now)
