@@ -1,7 +1,10 @@
 package simulation
 
 import (
+	"testing"
 	"time"
+
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
 // delayController makes each pass through the leader's queue take up to maxPassTime, and ends a slice
@@ -21,4 +24,66 @@ func (s *simulation) delayController(maxPassTime, duration time.Duration) {
 		}
 	}
 	t.PostCallback(runPass)
+}
+
+func TestLateControllerChangesNoRecordOfAHealthyCluster(t *testing.T) {
+	runScenario(t, 2, 5*time.Second, func(c *scenario) {
+		c.waitUntilMirrorComplete()
+		c.task.SleepFor(5 * time.Second)
+		version, termCount := c.group.record.Version, c.quorum.termCount
+		c.delayController(900*time.Millisecond, untilEnd)
+		for deadline := c.now + time.Minute; c.now < deadline; c.task.SleepFor(100 * time.Millisecond) {
+			active := c.quorum.leader.coordinator
+			for _, n := range active.NodeList {
+				if !n.IsUp(active.GetTime()) {
+					c.reportFailure("node %s counts as down", n.Record.Name)
+				}
+			}
+		}
+		if c.group.record.Version != version || c.quorum.termCount != termCount {
+			c.reportFailure("version=%d termCount=%d, expected %d and %d", c.group.record.Version, c.quorum.termCount, version, termCount)
+		}
+	})
+}
+
+// The simulation's own checks fail if the old owner serves a request after the new epoch has begun.
+func TestLateControllerFailsOverAnIsolatedRegionAtItsFirstAttempt(t *testing.T) {
+	runScenario(t, 2, time.Second, func(c *scenario) {
+		for c.quorum.leader.host.region == east {
+			c.electLeader(0)
+		}
+		c.task.SleepFor(2 * time.Second)
+		c.writeBlocks(0)
+		c.startReads()
+		c.delayController(400*time.Millisecond, untilEnd)
+		c.isolateRegion(east, untilEnd)
+		c.requireUnblockedFailover()
+	})
+}
+
+// requireUnblockedFailover waits until the group has left east, and requires that no attempt fails.
+func (c *scenario) requireUnblockedFailover() {
+	c.waitUntilTrue("the group has left its region", func() bool {
+		if c.group.record.Detection != nil {
+			c.reportFailure("the record has a detection, which only a failed attempt stores")
+		}
+		return c.group.record.Owner.Region != regionNames[east]
+	})
+}
+
+func TestNewControllerPollsTheFollowersBeforeItsFirstAttempt(t *testing.T) {
+	runScenario(t, 2, 5*time.Second, func(c *scenario) {
+		c.writeBlocks(0)
+		isSealed := false
+		c.network.isCallLost = func(_ *node, request *wire.NodeRequest) bool {
+			isSeal := request.GetSeal() != nil && !request.GetSeal().IsPreview
+			isSealed = isSealed || isSeal
+			return isSeal
+		}
+		c.cutRegionPower(east, untilEnd)
+		c.waitUntilTrue("the controller sends a seal", func() bool { return isSealed })
+		c.network.isCallLost = nil
+		c.electLeader(0)
+		c.requireUnblockedFailover()
+	})
 }
