@@ -12,6 +12,9 @@ const (
 	// A slice lasts as long as the other callbacks before it have, up to maxSliceTime. So the long
 	// jobs get half of a saturated loop.
 	maxSliceTime = 100 * time.Millisecond
+	// After maxOvertakeCount slices of earlier priorities, a job of the last one gets a slice. So it
+	// ends even beside work that never does.
+	maxOvertakeCount = 9
 )
 
 // Priority orders the jobs of a Slicer. The lowest value is first.
@@ -28,6 +31,9 @@ type Slicer struct {
 	// isOpen means that endSlice is queued.
 	isOpen  bool
 	endTime time.Duration
+	// holder is the task that has waited for the present slice, or nil.
+	holder        *Task
+	overtakeCount int
 	// waiters is sorted by priority, and then by arrival.
 	waiters []sliceWaiter
 }
@@ -40,39 +46,52 @@ type sliceWaiter struct {
 // NewSlicer returns a Slicer without jobs.
 func NewSlicer(loop Loop) *Slicer { return &Slicer{loop: loop} }
 
-// AwaitTurn precedes each step of a long job. It returns at once while the present slice lasts and
-// no job with an earlier priority waits. Otherwise it waits for a slice, and returns true: any state
-// may have changed then.
+// AwaitTurn precedes each step of a long job. It returns at once while the present slice lasts,
+// unless that would overtake a job with an earlier priority. Otherwise it waits for a slice, and
+// returns true: any state may have changed then.
 func (s *Slicer) AwaitTurn(task *Task, priority Priority) (hasWaited bool) {
 	now := s.loop.GetMonotonicTime()
 	if !s.isOpen {
 		s.isOpen, s.endTime = true, now+MinSliceTime
 		s.loop.PostCallback(s.endSlice)
 	}
-	isOvertaken := len(s.waiters) > 0 && s.waiters[0].priority < priority
-	if now < s.endTime && !isOvertaken && !s.YieldsAlways {
+	isOvertaking := task != s.holder && len(s.waiters) > 0 && s.waiters[0].priority < priority
+	if now < s.endTime && !isOvertaking && !s.YieldsAlways {
 		return false
 	}
 	task.AwaitCallback(func(wake func()) {
-		index, _ := slices.BinarySearchFunc(s.waiters, priority+1, func(w sliceWaiter, p Priority) int {
-			return cmp.Compare(w.priority, p)
-		})
-		s.waiters = slices.Insert(s.waiters, index, sliceWaiter{priority, wake})
+		s.waiters = slices.Insert(s.waiters, s.findFirstWaiter(priority+1), sliceWaiter{priority, wake})
 	})
 	resumeTime := s.loop.GetMonotonicTime()
 	otherTime := resumeTime - max(now, s.endTime)
-	s.endTime = resumeTime + min(max(otherTime, MinSliceTime), maxSliceTime)
+	s.holder, s.endTime = task, resumeTime+min(max(otherTime, MinSliceTime), maxSliceTime)
 	return true
 }
 
-// endSlice gives the next slice to the first waiter.
+// findFirstWaiter returns the index of the first waiter whose priority is not earlier than priority.
+func (s *Slicer) findFirstWaiter(priority Priority) int {
+	index, _ := slices.BinarySearchFunc(s.waiters, priority, func(w sliceWaiter, p Priority) int {
+		return cmp.Compare(w.priority, p)
+	})
+	return index
+}
+
+// endSlice gives the next slice to a waiter.
 func (s *Slicer) endSlice() {
+	s.holder = nil
 	if len(s.waiters) == 0 {
 		s.isOpen = false
 		return
 	}
+	index := s.findFirstWaiter(s.waiters[len(s.waiters)-1].priority)
+	if index > 0 && s.overtakeCount < maxOvertakeCount {
+		index = 0
+		s.overtakeCount++
+	} else {
+		s.overtakeCount = 0
+	}
 	s.endTime = min(s.endTime, s.loop.GetMonotonicTime())
-	s.waiters[0].wake()
-	s.waiters = s.waiters[1:]
+	s.waiters[index].wake()
+	s.waiters = slices.Delete(s.waiters, index, index+1)
 	s.loop.PostCallback(s.endSlice)
 }

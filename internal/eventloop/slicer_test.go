@@ -44,7 +44,7 @@ func TestDelayOfACallbackDoesNotGrowWithTheNumberOfJobs(t *testing.T) {
 	}
 }
 
-func TestJobWaitsForAtMostOneSliceOfALaterPriority(t *testing.T) {
+func TestLaterPrioritiesTakeATenthOfTheSlices(t *testing.T) {
 	loop := &manualLoop{}
 	slicer := NewSlicer(loop)
 	var order []Priority
@@ -57,8 +57,18 @@ func TestJobWaitsForAtMostOneSliceOfALaterPriority(t *testing.T) {
 		})
 	}
 	loop.runUntil(time.Second)
-	if !slices.Equal(order, []Priority{0, 1, 1, 2}) || firstEndTime > 200*time.Millisecond+MinSliceTime {
+	if !slices.Equal(order, []Priority{0, 1, 1, 2}) || firstEndTime > 200*time.Millisecond+3*MinSliceTime {
 		t.Errorf("the jobs ended in the order %v, and the first at %s", order, firstEndTime)
+	}
+}
+
+func TestJobOfTheLastPriorityEndsBesideEndlessWork(t *testing.T) {
+	loop, endTime := &manualLoop{}, time.Duration(0)
+	slicer := NewSlicer(loop)
+	spawnJob(loop, slicer, 0, 10_000, func() {})
+	spawnJob(loop, slicer, 1, 100, func() { endTime = loop.now })
+	if loop.runUntil(20 * time.Second); endTime == 0 || endTime > 1100*time.Millisecond {
+		t.Errorf("a job of 0.1 s ended at %s, expected about 1 s", endTime)
 	}
 }
 

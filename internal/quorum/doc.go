@@ -13,10 +13,14 @@ package quorum
 // a path that drops full-size packets. It restarts its member, and the other controllers elect a
 // leader.
 //
-// Every 2 s, the leader also checks that its coordinator could execute a command. After five
-// failures in a row, for any reason, it transfers the leadership. Each such transfer doubles that
-// count until a check succeeds, so a cluster whose records take longer to load still gets an active
-// controller.
+// Every 2 s, the leader also checks that its coordinator could execute a command. If those checks are
+// late, it transfers the leadership in two cases, and at most once a minute:
+//
+//   - Its coordinator has made no progress for 10 s, or for a minute while the process computes. Each
+//     such transfer doubles those times until a check succeeds, so a cluster whose records take longer
+//     to load still gets an active controller.
+//   - For 10 s, its threads have waited for a core longer than they have run, and for over half of
+//     the time. That ends no term that is younger than a minute.
 
 // # Starting a controller
 //

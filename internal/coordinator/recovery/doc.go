@@ -17,6 +17,14 @@ package recovery
 //  5. Serve. Each replica removes any write beyond the fork. The new owner accepts clients once it
 //     has a lease and a remote follower has confirmed the fork.
 
+// # The queue
+//
+// Every 100 ms, a round visits the groups that may lack a working owner: those of a node that is not
+// up, has restarted or sends no report, and those whose status is absent or not serving. Its steps
+// precede placement, listings and scrapes on the loop. findBlocker decides whether an attempt may send
+// its seals, and GetBlockedReason is the only source of `blocked_reason`. A blocked attempt is
+// repeated after 0.5 s, or after 0.1 s for each 1,000 waiting groups.
+
 // # Promotion of the mirror
 //
 // A seal cannot be undone, so the controller first checks that the promotion will work:
