@@ -71,7 +71,12 @@ func (m *LatenessMeter) GetObservedTime(start, end time.Duration) time.Duration 
 	if m == nil || end <= start {
 		return end - start
 	}
-	return end - start - (m.sumLateness(end) - m.sumLateness(start))
+	return m.ConvertTime(end) - m.ConvertTime(start)
+}
+
+// ConvertTime returns monotonicTime on a clock that stands still while the loop is late.
+func (m *LatenessMeter) ConvertTime(monotonicTime time.Duration) time.Duration {
+	return monotonicTime - m.sumLateness(monotonicTime)
 }
 
 // sumLateness returns the lateness from the meter's start until endTime.

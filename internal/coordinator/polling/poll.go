@@ -169,7 +169,7 @@ func (c *Poller) applyStatus(n *clusterstate.Node, status *wire.NodeStatus, now 
 	c.fencer.GrantReadLease(n, status.ReadLeaseRequest)
 	c.UpdateHealth(n, now)
 	c.noteLateRegions(n.Region, status.LateRegions, now)
-	c.rebuildStall.ApplyStatus(n.Record.Name, status, now)
+	c.rebuildStall.ApplyStatus(n.Record.Name, status, c.Lateness.ConvertTime(now))
 	if n.IsUp(now) || c.lacksOnlyRemoteNodes(n, now) {
 		n.LastUpTime = now
 	}

@@ -78,7 +78,7 @@ func (c *Poller) createPollRequest(n *session, now time.Duration) *wire.Synchron
 	}
 	request.LateRegions = c.listLateRegions(n.Region, now)
 	request.MayStop = c.canStop(n.Node, now)
-	request.MayEvictSecondCopies = c.rebuildStall.TakePermission(n.Record.Name, now)
+	request.MayEvictSecondCopies = c.rebuildStall.TakePermission(n.Record.Name, c.Lateness.ConvertTime(now))
 	request.MinIncarnation, request.ObsoleteGroups = n.GetMinIncarnation(), c.fencer.ListObsoleteGroups(n.Node)
 	request.ReadLease, n.ReadLease = n.ReadLease, nil
 	request.MeasuresReadLimit, n.Health.ReadLimit.IsRequested = n.Health.ReadLimit.IsRequested, false

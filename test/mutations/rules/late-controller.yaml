@@ -19,8 +19,8 @@
   test: TestLateLoopOnlyPostponesTheTimeoutOfANode
   edits:
     - file: internal/eventloop/lateness.go
-      old: "return end - start - (m.sumLateness(end) - m.sumLateness(start))"
-      new: "return end - start + (m.sumLateness(end) - m.sumLateness(start))"
+      old: "return monotonicTime - m.sumLateness(monotonicTime)"
+      new: "return monotonicTime + m.sumLateness(monotonicTime)"
 - name: reply-has-time-of-loop
   rule: A reply has the time of its arrival
   package: ./internal/coordinator
