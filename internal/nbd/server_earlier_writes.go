@@ -15,6 +15,10 @@ import (
 type unansweredWrites struct {
 	mutex       sync.Mutex
 	first, last *unansweredWrite
+	// index has the writes before firstUnindexed, or all if that is nil. Only a read extends it,
+	// so a write that no read searches costs nothing there.
+	index          *writeIndex
+	firstUnindexed *unansweredWrite
 	// lastNumber is the number of the newest modification, answered or not.
 	lastNumber uint64
 	// disconnectionCount counts the modifications that have ended with ErrDisconnected.
@@ -57,11 +61,19 @@ func (l *unansweredWrites) addWrite(request *serverRequest) {
 		l.last.next = write
 	}
 	l.last = write
+	if l.firstUnindexed == nil {
+		l.firstUnindexed = write
+	}
 }
 
 func (l *unansweredWrites) removeWrite(write *unansweredWrite, result error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if l.firstUnindexed == write {
+		l.firstUnindexed = write.next
+	} else if l.firstUnindexed == nil || write.number < l.firstUnindexed.number {
+		l.index = l.index.deleteWrite(write)
+	}
 	if write.previous == nil {
 		l.first = write.next
 	} else {
@@ -98,6 +110,14 @@ func (l *unansweredWrites) setPosition(earlier *earlierWrites) {
 	earlier.disconnectionCount = l.disconnectionCount
 }
 
+// extendIndex adds the writes through lastNumber to l.index. It requires l.mutex.
+func (l *unansweredWrites) extendIndex(lastNumber uint64) {
+	for l.firstUnindexed != nil && l.firstUnindexed.number <= lastNumber {
+		l.index = l.index.insertWrite(l.firstUnindexed)
+		l.firstUnindexed = l.firstUnindexed.next
+	}
+}
+
 // findEarlierWrite returns nil unless request must wait for the close of the result.
 func (c *connection) findEarlierWrite(request *serverRequest) (answered <-chan struct{}) {
 	earlier, l := &c.earlierWrites, &c.order.writes
@@ -112,19 +132,16 @@ func (c *connection) findEarlierWrite(request *serverRequest) (answered <-chan s
 	if mayBeResent {
 		l.setPosition(earlier)
 	}
-	var overlapping *unansweredWrite
-	var remainingNumber uint64
-	lastNumber, endOffset := earlier.lastNumber.Load(), request.Offset+uint64(request.Length)
-	for write := l.first; write != nil && write.number <= lastNumber; write = write.next {
-		if write.connection == c {
-			continue
-		}
-		remainingNumber = write.number
-		if write.offset < endOffset && request.Offset < write.endOffset {
-			overlapping = write
-		}
+	lastNumber := earlier.lastNumber.Load()
+	if l.first == nil || l.first.number > lastNumber {
+		earlier.lastNumber.Store(0)
+		return nil
 	}
-	earlier.lastNumber.Store(remainingNumber)
+	l.extendIndex(lastNumber)
+	overlapping := l.index.findWrite(writeQuery{
+		offset: request.Offset, endOffset: request.Offset + uint64(request.Length),
+		lastNumber: lastNumber, reader: c,
+	})
 	if overlapping == nil {
 		return nil
 	}
