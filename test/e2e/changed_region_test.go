@@ -9,11 +9,15 @@ import (
 	"github.com/epochvol/epochvol/internal/config"
 )
 
-func (c *testCluster) restartNodeInRegion(name, region string) {
-	c.runLocal("kill", name)
+func (c *testCluster) saveNodeRegion(name, region string) {
 	index := slices.IndexFunc(c.config.Nodes, func(node config.Node) bool { return node.Name == name })
 	c.config.Nodes[index].Region = region
 	requireSuccess(c.t, c.config.SaveFile(c.configPath))
+}
+
+func (c *testCluster) restartNodeInRegion(name, region string) {
+	c.runLocal("kill", name)
+	c.saveNodeRegion(name, region)
 	c.runLocal("start", name)
 }
 
@@ -66,4 +70,28 @@ func TestNodeWithChangedRegionCountsForNothing(t *testing.T) {
 	c.runLocal("kill", "east")
 	c.waitForVolume("db", "it has failed over", func(v *volume) bool { return v.GetRegion() != "east" && v.GetIsServing() })
 	c.runOnVolume("db", "read -P 7 0 1M")
+}
+
+// The file is edited while the standby runs, so only the bootstrap reads the new region.
+func TestRebuildKeepsTheRecordedRegionOfANode(t *testing.T) {
+	requirePrograms(t, "qemu-io")
+	c := startCluster(t, "--nodes-per-region", "2")
+	c.createVolume("db", "1GiB", "east", "--standby", "west", "--mode", "sync")
+	c.runOnVolume("db", "write -P 7 0 1M", "flush")
+	before := c.getVolume("db")
+	standby := before.GetStandbyNode()
+
+	c.saveNodeRegion(standby, "east")
+	c.replaceQuorum()
+	result := c.tryCommand("quorum", "rebuild")
+	if expected := standby + " stays in its recorded region west"; !strings.Contains(result.stderr, expected) {
+		t.Fatalf("the rebuild's result is %s, expected the warning %q", result, expected)
+	}
+	c.waitForVolume("db", "it is protected in a new epoch", func(v *volume) bool {
+		return v.GetEpoch() > before.GetEpoch() && v.GetProtection() == "protected" && v.GetStandbyNode() == standby
+	})
+	c.runOnVolume("db", "read -P 7 0 1M", "write -P 8 0 1M", "flush")
+
+	c.restartNodeInRegion(standby, "east")
+	c.waitUntilRegionRefused(standby)
 }
