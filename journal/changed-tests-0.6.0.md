@@ -1,3 +1,15 @@
 # Reviews of the tests that 0.6.0 has changed
 
 A model that did not write the change has compared each changed or deleted test with its version in 0.5.0.
+
+## Format 5
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestWitnessTransitions`, `TestSharedRegionTransitions` | Each lost its case for format 3 | The rules are gone, since no controller runs below format 4 |
+| `TestSecondRemoteCopyNeedsFormatVersion4` | Deleted | The rule is gone. `TestUpgradeAddsOneSecondRemoteCopyAtATime` now checks that no default copy begins before format 5 |
+| `TestFlushWaitsForHoleThatPrecedesTheUpgrade` | The standby is emptied before a conversion of the records | As strict: the flush must still wait. The check of the flag in format 3 went with its rule |
+| `TestAssignmentThatRaisesFormatSettlesEarlierDeletions`, `TestOnlyAcceptedAssignmentRaisesFormatVersion` | A version replaces `has_earlier_format` | As strict |
+| `TestUpgradeAddsSecondRemoteCopyOnlyFromFreeSpace` | It waits 2 s for the full node's status | The same assertions. A controller can only use what a status has reported |
+| The refusals of earlier releases | The messages name releases | As strict |
+| The fixtures of formats 1 to 3 | One volume declines its second remote copy, and another gets it | Stricter |
