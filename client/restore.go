@@ -31,7 +31,8 @@ func (c *Client) FillRestoringVolume(
 	request := &epochvolv1.UpdateVolumeRequest{
 		Name: epochvolv1.VolumeTargetPrefix + volume.GetName(),
 		RestoreCompletion: &epochvolv1.RestoreCompletion{
-			VolumeId: volume.GetId(), Generation: device.GetGeneration(), LastSequence: device.GetNewestWrite().Sequence,
+			VolumeId: volume.GetId(), Generation: device.GetGeneration(),
+			LastSequence: device.GetNewestWrite().Sequence,
 		},
 	}
 	return request, errors.Join(fillError, device.Close())

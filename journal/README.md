@@ -84,6 +84,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 
 - [One event loop, and a controller that calls the nodes](control-plane.md)
 - [The embedded quorum member](quorum.md)
+- [Backups: layers of extents in an object store](backups.md)
 - [Rebuilding the quorum, and what the operational tests found](operations.md)
 - [Deletions and the order of administrative commands](deletion.md)
 - [Events and incidents](events.md)

@@ -663,3 +663,13 @@ Eight mutations that name these tests or the three earlier survivors were run ag
 | Two bugs had no test | Both have one. The restart during bursts was worse than listed: up to 6.04 s instead of 5.3 s |
 
 The review ends at 00934876.
+
+## The backup recipe's tests
+
+[`epochvol backup`](backups.md) replaced the recipe, and so its four tests.
+
+| Removed | Replacement |
+|---|---|
+| `TestIncrementalBackupOfPostgres` | `TestBackupOfPostgresSurvivesFaultsAndTheClustersLoss` |
+| `TestIncrementalBackupOfZerosAndResize`, `TestIncrementalBackupChain` | `TestBackupChainRestoresAtEveryKeptPoint`, `TestChainOf200BackupsRestoresAtEveryKeptPoint` |
+| `TestBackupRecipeRefusesToBreakItsChain` | None: the command names its own objects, and overwrites none |

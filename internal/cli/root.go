@@ -79,7 +79,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newInitCommand(app), newSetupCommand(app),
 		newCertificateCommand(app), newNodeCommand(app), newControllerCommand(app), newQuorumCommand(app),
 		newStatusCommand(app), newVolumeCommand(app), newSnapshotCommand(app), newDrillCommand(app), newFailoverCommand(app), newRegionCommand(app),
-		newEventsCommand(app), newIncidentCommand(app),
+		newBackupCommand(app), newEventsCommand(app), newIncidentCommand(app),
 		newTenantCommand(app), newAttachCommand(app), newAttachmentCommand(app), newBenchCommand(app), newCheckCommand(app))
 	root.InitDefaultCompletionCmd()
 	rejectUnknownSubcommands(root)

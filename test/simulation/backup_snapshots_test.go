@@ -100,7 +100,8 @@ func TestBackupSnapshotsHaveTheirOwnLimits(t *testing.T) {
 		c.requireCode(c.tryBackupSnapshot("vault"), connect.CodeInvalidArgument)
 		for index := range 32 {
 			requireCommand(c, (*coordinator.Coordinator).CreateSnapshot,
-				&epochvolv1.CreateSnapshotRequest{RequestId: c.random.Uint64(), Target: "first", Name: fmt.Sprint("manual-", index)})
+				&epochvolv1.CreateSnapshotRequest{RequestId: c.random.Uint64(), Target: "first",
+					Name: fmt.Sprint("manual-", index)})
 		}
 	})
 }
@@ -122,7 +123,9 @@ func TestBackupSnapshotNeedsFormatVersion5(t *testing.T) {
 		c.startUpgradeFrom(4)
 		c.requireCode(c.tryBackupSnapshot("a"), connect.CodeFailedPrecondition)
 		c.quorum.outdatedControllers = nil
-		c.waitUntilTrue("the format version rises", func() bool { return c.readClusterRecord().FormatVersion == wire.FormatVersion })
+		c.waitUntilTrue("the format version rises", func() bool {
+			return c.readClusterRecord().FormatVersion == wire.FormatVersion
+		})
 		c.requireSuccess(c.tryBackupSnapshot("a"))
 	})
 }

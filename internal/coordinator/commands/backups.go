@@ -126,7 +126,8 @@ func checkBackupSnapshotAllowed(record *wire.GroupRecord, destination string) er
 	case len(snapshotCounts) > maxBackupDestinationCount:
 		return clusterstate.CreateError(connect.CodeResourceExhausted,
 			"%s keeps base snapshots for %d other destinations, which is the limit: "+
-				"delete one of the snapshots backup-* in `epochvol snapshot list %s`", name, maxBackupDestinationCount, name)
+				"delete one of the snapshots backup-* in `epochvol snapshot list %s`",
+			name, maxBackupDestinationCount, name)
 	}
 	for _, volume := range record.Volumes {
 		if !volume.IsRestoring() && !volume.IsDeleting() {
