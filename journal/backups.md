@@ -25,7 +25,7 @@ So the format is our own, with minio-go, age and zstd. They add 12 modules and a
 | 720 | 0.02%; 0.1%; 0.2%; 0.5%; 1.5%; 5% | 1.95; 1.93; 2.57; 2.46; 2.08; 1.93 |
 | 2,880 | 0.02%; 0.125% | 2.57; 2.77 |
 
-With 80% of the writes on a fifth of the volume, the highest was 2.62. One backup's layers held at most 1.9 times the data.
+With 80% of the writes on a fifth of the volume, the highest was 2.62. One backup's layers held at most 1.9 times the data. The real encoder, with encryption and all records, uploaded 2.37 times the changes in 720 backups of 0.5% of an incompressible 128 MiB volume in memory.
 
 Four choices differ from the study:
 
@@ -84,6 +84,8 @@ Three changes followed, and **none has been measured on an idle machine:**
 - An export serializes its writes. It had used 62 to 66 CPU seconds against 8 for a verification, probably spinning on the file's lock.
 
 The command also sets Go's memory limit to 384 MiB. If p99 still doubles, the owner must send a snapshot's replies at a lower priority than a volume's.
+
+On three shared cores, a backup of a 64 TiB volume with 65 MiB of data took 5 s and 71 MiB, since NBD needs a request for each 2 GiB. No volume with more than 4 GiB of data was tried.
 
 ## Not built
 
