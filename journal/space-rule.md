@@ -53,6 +53,8 @@ The unfinished runs were not traced. Probably the first chunks of all copies que
 | A copy can reserve when its first chunk arrives, and drop that if it is refused | The dropped chunks took the slow link, and three of four runs failed |
 | The transient bytes and the evicted bytes are separate | The measurement includes dropped data. On disks with 400 ms for each step, copies counted that space twice and evicted second copies |
 | What was added since the last measurement is transient | Not if a copy added it. The controller gave a witness's copy the space that a mirror's had just filled, which the same status also omitted as a mirror's |
+| Sizes that are a second old are exact enough | One of 48 fresh runs evicted a second copy beside a third one that had just been built. Drills and all later kinds now wait for a new measurement |
+| Every first copy has an estimate before it reads | One that was paused from its start renewed its estimate of 0, and never reserved |
 
 ## What remains
 

@@ -20,7 +20,7 @@ var candidateSources = [...]func(*Engine, []evictionCandidate, time.Duration) []
 const (
 	// freeingDelay is the time that the store gets to start freeing evicted data.
 	freeingDelay = time.Second
-	// maxSizeAge is for how long the size of a drill or an incomplete copy may decide an eviction.
+	// maxSizeAge is for how long the sizes may decide the eviction of a drill, or of a later kind.
 	maxSizeAge = 2 * tickInterval
 )
 
@@ -53,7 +53,7 @@ type evictor struct {
 	// isMeasured is false from the start of the process until the first measurement of the copies.
 	isMeasured          bool
 	nextMeasurementTime time.Duration
-	// sizeExpiry is maxSizeAge after the last measureGrowingCandidates.
+	// sizeExpiry is maxSizeAge after the last measurement of all candidates.
 	sizeExpiry            time.Duration
 	isMeasuringCandidates bool
 
@@ -75,7 +75,9 @@ func (e *Engine) runEvictions(now time.Duration) {
 	for _, candidate := range selected {
 		switch {
 		case candidate.IsUndecided:
-			e.startCandidateMeasurement(now)
+			if candidate.Kind >= capacity.KindDrill && !v.hasRecentSizes(now) {
+				e.startCandidateMeasurement()
+			}
 		case candidate.Item.evictData == nil:
 			v.witnesses.isRequested = candidate.Item.group.holdsRemoteCopy()
 		default:
@@ -174,40 +176,47 @@ func (e *Engine) isShortOnlyForRebuiltCopies() bool {
 		e.getSpaceUsage().IsShortOnlyForRebuiltCopies(capacity.Fill{SettledBytes: e.getSettledBytes()})
 }
 
-// startCopyMeasurement measures the copies that can become candidates, once in each loadInterval.
+// startCopyMeasurement measures the copies once in each loadInterval.
 func (e *Engine) startCopyMeasurement(now time.Duration) {
 	v, index := &e.evictor, e.getRoleIndex()
-	mirrors := index.mirrors
-	v.isMeasured = v.isMeasured || len(mirrors) == 0
-	if now < v.nextMeasurementTime || len(mirrors)+len(index.evictableWitnesses)+len(v.rebuiltGroups) == 0 {
+	v.isMeasured = v.isMeasured || len(index.mirrors) == 0
+	copyCount := len(index.mirrors) + len(index.evictableWitnesses) + len(v.rebuiltGroups)
+	if now < v.nextMeasurementTime || copyCount == 0 {
 		return
 	}
 	v.nextMeasurementTime = math.MaxInt64
-	copies := slices.Concat(mirrors, index.evictableWitnesses, v.rebuiltGroups)
 	e.scheduler.SpawnTask(func(task *eventloop.Task) {
-		dataBytes, err := e.estimateDataBytes(task, copies)
+		e.measureCopies(task)
 		v.nextMeasurementTime = now + loadInterval
-		if err != nil {
-			return
-		}
-		for index, g := range mirrors {
-			g.mirrorCopy.sizeBytes = dataBytes[index]
-		}
-		v.isMeasured = true
 		e.listCandidates(e.getTime())
 	})
 }
 
-func (e *Engine) startCandidateMeasurement(now time.Duration) {
+// measureCopies measures the copies that can become candidates. After an error, their sizes stay.
+func (e *Engine) measureCopies(task *eventloop.Task) {
+	v, roles := &e.evictor, e.getRoleIndex()
+	dataBytes, err := e.estimateDataBytes(task, slices.Concat(roles.mirrors, roles.evictableWitnesses, v.rebuiltGroups))
+	if err != nil {
+		return
+	}
+	for index, g := range roles.mirrors {
+		g.mirrorCopy.sizeBytes = dataBytes[index]
+	}
+	v.isMeasured = true
+}
+
+// startCandidateMeasurement precedes a costly eviction. The earlier kinds may have grown since
+// their last measurement, and would then cover the excess.
+func (e *Engine) startCandidateMeasurement() {
 	v := &e.evictor
-	hasGrowingCandidate := v.hasKind[capacity.KindDrill] || v.hasKind[capacity.KindRebuiltCopy]
-	if !hasGrowingCandidate || v.isMeasuringCandidates || v.hasRecentSizes(now) {
+	if v.isMeasuringCandidates {
 		return
 	}
 	v.isMeasuringCandidates = true
 	e.scheduler.SpawnTask(func(task *eventloop.Task) {
-		e.measureGrowingCandidates(task)
-		v.isMeasuringCandidates = false
+		v.drillBytes = e.measureDrills(task)
+		e.measureCopies(task)
+		v.isMeasuringCandidates, v.sizeExpiry = false, e.getTime()+maxSizeAge
 		if e.IsReady() { // The next tick of a busy loop may come after sizeExpiry.
 			e.runEvictions(e.getTime())
 		}
@@ -216,8 +225,9 @@ func (e *Engine) startCandidateMeasurement(now time.Duration) {
 
 // measureGrowingCandidates measures the drills and the rebuilt copies. It omits what it cannot read.
 func (e *Engine) measureGrowingCandidates(task *eventloop.Task) {
-	_, _ = e.estimateDataBytes(task, e.listEvictableRebuiltCopies())
-	e.evictor.drillBytes = e.measureDrills(task)
-	e.evictor.sizeExpiry = e.getTime() + maxSizeAge
-	e.listCandidates(e.getTime())
+	if v := &e.evictor; v.hasKind[capacity.KindRebuiltCopy] || len(v.drillGroups) > 0 {
+		_, _ = e.estimateDataBytes(task, e.listEvictableRebuiltCopies())
+		v.drillBytes = e.measureDrills(task)
+		e.listCandidates(e.getTime())
+	}
 }

@@ -39,15 +39,15 @@ func (e *Engine) appendMirrorCopies(candidates []evictionCandidate, now time.Dur
 		if !g.canEvictMirrorCopy() {
 			continue
 		}
-		kind := capacity.KindSecondCopy
+		kind, needsNewSizes := capacity.KindSecondCopy, !e.evictor.hasRecentSizes(now)
 		if g.getMirrorClass() == capacity.ClassFurtherCopy {
-			kind = capacity.KindThirdCopy
+			kind, needsNewSizes = capacity.KindThirdCopy, false
 		}
 		// The owner may just have failed. Its next heartbeat decides.
 		isOwnerHeard := e.getPeer(g.metadata.Record.Owner.Node).isHeardWithin(maxHeartbeatAge, now)
 		candidates = append(candidates, evictionCandidate{
 			Kind: kind, SizeBytes: g.mirrorCopy.sizeBytes, Rank: -len(g.metadata.Holes),
-			IsUndecided: !isOwnerHeard, Item: evictionItem{group: g, evictData: evictMirrorCopy},
+			IsUndecided: !isOwnerHeard || needsNewSizes, Item: evictionItem{group: g, evictData: evictMirrorCopy},
 		})
 	}
 	return candidates

@@ -20,7 +20,7 @@ func (m *testMirror) proveReplacement() {
 	}
 	m.inbound.isStandbyComplete = true
 	m.mirrorCopy.sizeBytes = uint64(m.end) * store.BlockSizeBytes
-	e.evictor.isMeasured = true
+	e.evictor.isMeasured, e.evictor.sizeExpiry = true, maxSizeAge
 	e.classSpace.transient.liveBytes = e.store.GetUsage().LiveBytes // All data is settled.
 }
 
@@ -125,6 +125,20 @@ func TestSecondCopyGivesWayOnlyToWrites(t *testing.T) {
 		if m.evictWithProof(0); uint64(m.end) != expectedEnd {
 			t.Errorf("at %d%% the copy ends at sequence %d, expected %d", fill, m.end, expectedEnd)
 		}
+	}
+}
+
+// A third copy that has arrived since the last measurement may cover the excess.
+func TestSecondCopyIsEvictedOnlyAfterANewMeasurement(t *testing.T) {
+	m := startTestMirror(t)
+	m.receiveWrites(5, 5)
+	m.changeRecord(func(record *wire.GroupRecord) { record.IsStandbyUnproven = true })
+	m.fillStore(capacity.RefusalLimit)
+	m.proveReplacement()
+	m.engine.evictor.sizeExpiry = 0
+	m.runMirrorTick(0)
+	if isMeasuring := m.engine.evictor.isMeasuringCandidates; m.end != 5 || !isMeasuring {
+		t.Errorf("end=%d isMeasuring=%t, expected 5 and true", m.end, isMeasuring)
 	}
 }
 

@@ -19,6 +19,8 @@ const (
 	rebuildSampleInterval = 100 * time.Millisecond
 	// minRebuildStall is the time without any rebuild's progress after which waiting would not serve.
 	minRebuildStall = 3 * time.Second
+	// minStableTime is the time in which a node learns that its copy is a third one.
+	minStableTime = 2 * time.Second
 )
 
 // rebuildState is the observed progress of the first remote copies.
@@ -26,6 +28,13 @@ type rebuildState struct {
 	progressTime, stallEndTime time.Duration
 	copies                     map[rebuildKey]*rebuiltCopy
 	sampleTimes, progressTimes [maxHostCount]time.Duration
+	stablePeriods              map[store.GroupID]stablePeriod
+}
+
+// stablePeriod is a time in which one version of a record has had a standby with every confirmed write.
+type stablePeriod struct {
+	version            uint64
+	startTime, endTime time.Duration
 }
 
 type rebuildKey struct {
@@ -55,7 +64,30 @@ func (i *instance) observeRebuilds() {
 		if observed := r.copies[key]; isNewStandby || observed != nil && !observed.isComplete {
 			r.applySample(key, i.getReplica(g).Holes, s.now)
 		}
+		if follower != nil && follower == g.record.FindCompleteStandby() {
+			r.applyStandbySample(g, i.store.GetReplica(g.id).Ranges, s.now)
+		}
 	}
+}
+
+func (r *rebuildState) applyStandbySample(g *groupModel, ranges []store.Range, now time.Duration) {
+	if r.stablePeriods == nil {
+		r.stablePeriods = map[store.GroupID]stablePeriod{}
+	}
+	period := r.stablePeriods[g.id]
+	isCurrent := len(ranges) == 1 && uint64(ranges[0].End) >= g.getCurrentEpoch().confirmed
+	if !isCurrent || period.version != g.record.Version {
+		period = stablePeriod{version: g.record.Version, startTime: now}
+	}
+	period.endTime = now
+	r.stablePeriods[g.id] = period
+}
+
+// isStable reports whether the record and the standby's completeness have lasted for minStableTime.
+func (r *rebuildState) isStable(g *groupModel, now time.Duration) bool {
+	period := r.stablePeriods[g.id]
+	return period.version == g.record.Version && now-period.startTime >= minStableTime &&
+		now-period.endTime < minStableTime
 }
 
 func (r *rebuildState) applySample(key rebuildKey, holes []*wire.Hole, now time.Duration) {
@@ -169,7 +201,7 @@ func (s *simulation) hasEvictableThirdCopy(n *node, g *groupModel) bool {
 		}
 	}
 	isStandbyReached := s.isPathHealthy(s.findNode(record.Owner.Node), s.findNode(standby.Member.Node))
-	return (isMirror || isWitness && s.quorum.outageCount == 0) && isStandbyReached
+	return (isMirror || isWitness && s.quorum.outageCount == 0) && isStandbyReached && s.rebuilds.isStable(g, s.now)
 }
 
 // isPathHealthy reports whether neither node, nor the path between them, has had a fault within maxProofAge.

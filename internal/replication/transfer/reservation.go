@@ -73,6 +73,9 @@ func (g *Group) renewEstimate(task *eventloop.Task) error {
 		if err != nil {
 			return err
 		}
+		if isUnmeasured(hole) { // The copy has been paused since its start.
+			hole.RemainingBytes = uint64(holeBytes)
+		}
 		hole.RemainingBytes = min(hole.RemainingBytes, uint64(holeBytes))
 		totalBytes += holeBytes
 	}
@@ -106,8 +109,12 @@ func (g *Group) limitEstimateBySizes(task *eventloop.Task) error {
 // The first chunks of many copies would otherwise fill a node that has little room.
 func (g *Group) needsFirstEstimate() bool {
 	hole, s := g.findUnscannedHole(), g.manager.store
-	isUnmeasured := hole != nil && hole.Start == 0 && hole.RemainingBytes == 0 && hole.ReceivedBytes == 0
-	return isUnmeasured && s.GetClaimedBytes() > capacity.PlacementLimit.GetBytes(s.GetUsableBytes())
+	return hole != nil && isUnmeasured(hole) && s.GetClaimedBytes() > capacity.PlacementLimit.GetBytes(s.GetUsableBytes())
+}
+
+// isUnmeasured reports whether hole is that of a first copy which has had no estimate.
+func isUnmeasured(hole *wire.Hole) bool {
+	return hole.Start == 0 && !hole.IsScanned && hole.RemainingBytes == 0 && hole.ReceivedBytes == 0
 }
 
 func (g *Group) requestFirstEstimate(task *eventloop.Task) error {

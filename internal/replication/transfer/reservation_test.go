@@ -56,6 +56,19 @@ func TestWaitingFirstCopyRenewsItsEstimate(t *testing.T) {
 	expectCopy()
 }
 
+func TestRenewalGivesAnUnmeasuredCopyItsEstimate(t *testing.T) {
+	const dataBytes = 1 << 20
+	standby, _ := startReservingCopy(t, dataBytes)
+	standby.runTask(func(task *eventloop.Task) {
+		if err := standby.group.renewEstimate(task); err != nil {
+			t.Error(err)
+		}
+	})
+	if actual := standby.group.getRemainingBytes(); actual < dataBytes {
+		t.Errorf("remainingBytes=%d, expected at least %d", actual, dataBytes)
+	}
+}
+
 // The index has more leaves than an estimate reads, and each still has blocks of the hole.
 func TestFirstCopyReservesOnlyWhatItsLogLacks(t *testing.T) {
 	const dataBytes, keptInterval = 36 << 20, 16

@@ -25,8 +25,8 @@
   test: TestRebuildEvictsNoSecondCopyWhileOthersRun
   edits:
     - file: internal/replication/transfer/reservation.go
-      old: "return isUnmeasured &&"
-      new: "return false && isUnmeasured &&"
+      old: "return hole != nil &&"
+      new: "return false && hole != nil &&"
 - name: stalled-rebuild-waits-forever
   rule: Remote copies that wait for each other may evict second copies
   test: TestRebuildFinishesOnNodesThatAreFullOfSecondCopies
@@ -63,3 +63,19 @@
     - file: internal/replication/transient_space.go
       old: "min(addedBytes, e.countRecentlyCopiedBytes())"
       new: "min(addedBytes, 0)"
+- name: second-copy-evicted-by-old-sizes
+  rule: A second copy is evicted only after a new measurement of the earlier kinds
+  package: ./internal/replication
+  test: TestSecondCopyIsEvictedOnlyAfterANewMeasurement
+  edits:
+    - file: internal/replication/mirror_space.go
+      old: "KindSecondCopy, !e.evictor.hasRecentSizes(now)"
+      new: "KindSecondCopy, false"
+- name: paused-copy-keeps-no-estimate
+  rule: A first copy that was paused before its first estimate still reserves its space
+  package: ./internal/replication/transfer
+  test: TestRenewalGivesAnUnmeasuredCopyItsEstimate
+  edits:
+    - file: internal/replication/transfer/reservation.go
+      old: "if isUnmeasured(hole) {"
+      new: "if false {"
