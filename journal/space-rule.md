@@ -32,7 +32,9 @@ Two regions that are full of second copies wait for each other: a second copy be
 | The controller permits one node, once none has built a copy for 3 s | Built first. That frees the space of one volume, so the whole cluster built one copy at a time: 92 of 256 volumes were left after 120 s |
 | **The same, for each waiting node** | Chosen. That run finishes about 110 s after its first copy, and evicts 23 second copies of 64 |
 
-A node that holds a reservation counts as building for a minute without progress, and gets no permission itself. Otherwise a cut link would collect a permission every 3 s, and all of those copies would evict at its return.
+A permission covers copies of 1% of the node, and at least one. With only one, small volumes would each wait for a stall, and a run with very slow disks built one copy on each node in 6 s. The figures above are from that version.
+
+A node whose copy has a reservation and is not paused counts as building for a minute without progress, and gets no permission itself. Otherwise a cut link would collect a permission every 3 s, and all of those copies would evict at its return.
 
 ## Results
 

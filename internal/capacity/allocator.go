@@ -9,9 +9,9 @@ package capacity
 type Allocator struct {
 	getUsage      func() Usage
 	reservedBytes [ClassCount]uint64
-	// mayEvictSecondCopies applies to the next delayed remote copy while no other has a reservation.
-	mayEvictSecondCopies bool
-	delayCount           uint64
+	// permittedBytes is what remains of the last PermitSecondCopyEviction. The last copy may exceed it.
+	permittedBytes int64
+	delayCount     uint64
 }
 
 // NewAllocator returns an allocator without reservations. It calls getUsage for each decision.
@@ -53,9 +53,11 @@ func (a *Allocator) ReserveBytes(request Request, sizeBytes int64, previous *Res
 	decision := DecideRequest(usage, request)
 	if decision.Verdict == Delay && request.Class == ClassRemoteCopy {
 		a.delayCount++
-		request.MayEvictSecondCopies = a.mayEvictSecondCopies && usage.ReservedBytes[ClassRemoteCopy] == 0
+		request.MayEvictSecondCopies = a.permittedBytes > 0
 		decision = DecideRequest(usage, request)
-		a.mayEvictSecondCopies = a.mayEvictSecondCopies && decision.Verdict != Admit
+		if decision.Verdict == Admit {
+			a.permittedBytes -= request.GrowthBytes
+		}
 	}
 	if decision.Verdict != Admit {
 		return previous, decision
@@ -69,9 +71,16 @@ func (a *Allocator) ReserveBytes(request Request, sizeBytes int64, previous *Res
 // GetDelayCount returns how often a reservation of ClassRemoteCopy has been delayed.
 func (a *Allocator) GetDelayCount() uint64 { return a.delayCount }
 
-// PermitSecondCopyEviction lets one delayed remote copy count on the space of second copies, or
-// withdraws that permission. Regions that are full of second copies would wait for each other.
-func (a *Allocator) PermitSecondCopyEviction(isPermitted bool) { a.mayEvictSecondCopies = isPermitted }
+// PermitSecondCopyEviction lets delayed remote copies of one evictionMargin, and at least one, count
+// on the space of second copies. It has no effect while a remote copy has a reservation.
+func (a *Allocator) PermitSecondCopyEviction() {
+	if !a.HasReservation(ClassRemoteCopy) {
+		a.permittedBytes = int64(evictionMargin.GetBytes(a.getUsage().UsableBytes))
+	}
+}
+
+// WithdrawPermission ends the effect of PermitSecondCopyEviction on later requests.
+func (a *Allocator) WithdrawPermission() { a.permittedBytes = 0 }
 
 // GetWritableBytes returns what the copies of class may insert now. It is 0 while client writes or a
 // higher class have taken their space, and until an eviction has freed it.

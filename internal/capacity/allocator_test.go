@@ -80,17 +80,27 @@ func TestOneRemoteCopyForEachPermissionTakesTheSpaceOfSecondCopies(t *testing.T)
 	usage.EvictableBytes[KindSecondCopy] = 30
 	_, missingBytes := reserveBytes(allocator, ClassRemoteCopy, 10)
 	expectBytes(t, "missingBytes without a permission", missingBytes, 7)
-	allocator.PermitSecondCopyEviction(true)
+	allocator.PermitSecondCopyEviction()
 	first, missingBytes := reserveBytes(allocator, ClassRemoteCopy, 10)
 	expectBytes(t, "missingBytes of the first copy", missingBytes, 0)
 	first.ReleaseBytes()
 	_, missingBytes = reserveBytes(allocator, ClassRemoteCopy, 10)
 	expectBytes(t, "missingBytes after the permission was used", missingBytes, 7)
 	reserveBytes(allocator, ClassRemoteCopy, 1)
-	allocator.PermitSecondCopyEviction(true)
+	allocator.PermitSecondCopyEviction()
 	_, missingBytes = reserveBytes(allocator, ClassRemoteCopy, 10)
 	expectBytes(t, "missingBytes beside another reservation", missingBytes, 8)
 	expectBytes(t, "delayCount", allocator.GetDelayCount(), 4)
+}
+
+func TestPermissionCoversSmallCopiesUpToTheMargin(t *testing.T) {
+	allocator, usage := createAllocator(8800, 0)
+	usage.UsableBytes, usage.EvictableBytes[KindSecondCopy] = 10_000, 3000
+	allocator.PermitSecondCopyEviction()
+	for range 10 {
+		reserveBytes(allocator, ClassRemoteCopy, 30)
+	}
+	expectBytes(t, "reservedBytes", allocator.GetReservedBytes(ClassRemoteCopy), 120)
 }
 
 func TestRefusalKeepsThePreviousReservation(t *testing.T) {

@@ -58,16 +58,16 @@ func (e *Engine) updateCopyStall(now time.Duration) {
 		s.silenceStartTime = now
 	}
 	if e.identity.FormatVersion < stallFormatVersion {
-		e.allocator.PermitSecondCopyEviction(true)
+		e.allocator.PermitSecondCopyEviction()
 	} else if now >= s.permissionExpiry {
-		e.allocator.PermitSecondCopyEviction(false)
+		e.allocator.WithdrawPermission()
 	}
 }
 
 func (e *Engine) applyEvictionPermission(isGranted bool) {
 	if isGranted {
 		e.copyStall.permissionExpiry = e.getTime() + copyActivityTime
-		e.allocator.PermitSecondCopyEviction(true)
+		e.allocator.PermitSecondCopyEviction()
 	}
 }
 
@@ -91,8 +91,8 @@ func (e *Engine) describeCopyStall(status *wire.NodeStatus, now time.Duration) {
 	isDelayed := s.delay.isRecent(now) && !e.hasRemoteReservation()
 	hasWitnessCopy := v.evictableBytes[capacity.KindWitnessCopy] > 0
 	status.IsFirstCopyPaused = e.isRemoteCopyPaused(now)
-	status.IsBuildingRemoteCopy = s.progress.isRecent(now) ||
-		e.hasRemoteReservation() && now-s.silenceStartTime < maxCopySilence
+	canContinue := e.hasRemoteReservation() && e.updateBackfillSpace(capacity.ClassRemoteCopy) > 0
+	status.IsBuildingRemoteCopy = s.progress.isRecent(now) || canContinue && now-s.silenceStartTime < maxCopySilence
 	status.AwaitsSecondCopySpace = isDelayed && !hasWitnessCopy
 	status.NeedsWitnessCopySpace = v.witnesses.isRequested ||
 		isDelayed && hasWitnessCopy && len(v.witnesses.releasedCopies) == 0

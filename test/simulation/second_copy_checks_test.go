@@ -27,7 +27,7 @@ const (
 type rebuildState struct {
 	progressTime, stallEndTime time.Duration
 	copies                     map[rebuildKey]*rebuiltCopy
-	sampleTimes, progressTimes [maxHostCount]time.Duration
+	sampleTimes                [maxHostCount]time.Duration
 	stablePeriods              map[store.GroupID]stablePeriod
 }
 
@@ -46,7 +46,7 @@ type rebuiltCopy struct {
 	receivedBytes           uint64
 	startTime, progressTime time.Duration
 	isComplete              bool
-	// hasEndedStall means that the copy was its node's first to begin or resume after a stall.
+	// hasEndedStall means that the copy was among those that began or resumed just after a stall.
 	hasEndedStall bool
 }
 
@@ -112,10 +112,7 @@ func (r *rebuildState) applySample(key rebuildKey, holes []*wire.Hole, now time.
 	if now-r.progressTime >= minRebuildStall {
 		r.stallEndTime = now
 	}
-	if r.progressTimes[key.node.index] < r.stallEndTime && now-r.stallEndTime < maxProofAge {
-		observed.hasEndedStall = true
-	}
-	r.progressTimes[key.node.index] = now
+	observed.hasEndedStall = observed.hasEndedStall || now-r.stallEndTime < minRebuildStall
 	observed.progressTime, r.progressTime = now, now
 }
 

@@ -13,7 +13,7 @@ const rebuildStallTimeout = 3 * time.Second
 // RebuildStall detects that remote copies wait for each other. A node that is full of second copies
 // has room only once their groups have remote copies, whose nodes may be full of second copies too.
 // While any node builds a remote copy, waiting can end that. Otherwise each waiting node evicts
-// second copies for one remote copy, whose completion frees a mirror's space on another node. With
+// second copies for a few remote copies, whose completion frees mirrors' space on other nodes. With
 // a permission for only one node, the whole cluster would build one copy at a time.
 //
 // The zero value is ready for use.
@@ -39,7 +39,7 @@ func (s *RebuildStall) ApplyStatus(name string, status *wire.NodeStatus, now tim
 	}
 }
 
-// TakePermission reports whether the node called name may evict second copies for one remote copy.
+// TakePermission reports whether the node called name may evict second copies for remote copies.
 // The nodes that have waited through most of a stall get that also if another has just used its own.
 func (s *RebuildStall) TakePermission(name string, now time.Duration) bool {
 	waitTime, isWaiting := s.waitTimes[name]

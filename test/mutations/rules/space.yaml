@@ -11,8 +11,8 @@
   test: TestRebuildEvictsNoSecondCopyWhileOthersRun
   edits:
     - file: internal/capacity/allocator.go
-      old: "a.mayEvictSecondCopies && usage"
-      new: "usage"
+      old: "= a.permittedBytes > 0"
+      new: "= true"
 - name: rebuild-fills-margin-of-second-copies
   rule: Beside second copies, a first remote copy stays below the fill that evicts them
   test: TestRebuildEvictsNoSecondCopyWhileOthersRun
