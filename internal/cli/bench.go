@@ -64,6 +64,7 @@ func newBenchCommand(app *application) *cobra.Command {
 	flags.Float64Var(&f.set.Skew, "skew", 0.8, "Zipf exponent of the volumes' shares of the rate; 0 is uniform")
 	flags.Var(&f.workingSet, "working-set", "total bytes touched (default 1MiB for each volume plus 256MiB)")
 	flags.BoolVar(&f.options.Prefill, "prefill", false, "write the whole working set first")
+	flags.BoolVar(&f.options.IsIncompressible, "incompressible", false, "write only pseudorandom bytes, instead of half")
 	flags.DurationVar(&f.duration, "duration", 10*time.Second, "length of the measurement")
 	flags.TimeVar(&f.options.StartTime, "start-time", time.Time{}, []string{time.RFC3339Nano}, "start the load at this RFC 3339 `time`")
 	flags.DurationVar(&f.options.Warmup, "warmup", 2*time.Second, "load before the measurement")

@@ -242,7 +242,8 @@ func (c *Checker) addVolume(history *historyRecord, declaration *Volume) error {
 		c.groups = append(c.groups, group)
 	}
 	volume := &volumeRecord{
-		Volume: declaration, group: group, payloads: NewPayloads(history.RunID, declaration), snapshots: map[string]*Snapshot{},
+		Volume: declaration, group: group, snapshots: map[string]*Snapshot{},
+		payloads: NewPayloads(history.RunID, declaration).WithIncompressibleSectors(history.IsIncompressible),
 	}
 	group.volumes = append(group.volumes, volume)
 	history.volumes[declaration.Name] = volume

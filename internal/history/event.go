@@ -14,6 +14,8 @@ type Header struct {
 	StartTime time.Time `json:"start_time"`
 	// RunID distinguishes this history's payloads from those of earlier runs.
 	RunID uint64 `json:"run_id"`
+	// IsIncompressible selects the layout of the payloads.
+	IsIncompressible bool `json:"is_incompressible,omitempty"`
 }
 
 // Event is one record other than an Operation. Exactly one field is set.

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -15,6 +16,9 @@ const SectorBytes = 512
 // Sector layout, little-endian: volumeKey(8) runID(8) writeID(8) offset(8), then 256 pseudorandom
 // bytes derived from those fields, then 224 constant bytes. Half of each sector is therefore
 // incompressible, and no two sectors are equal.
+//
+// An incompressible sector has pseudorandom bytes up to its end, and the first 32 of them are also
+// XORed into its header.
 const (
 	sectorHeaderBytes = 32
 	sectorRandomEnd   = sectorHeaderBytes + 256
@@ -57,6 +61,7 @@ var (
 // Payloads generates and decodes the data of one volume in one run.
 type Payloads struct {
 	volumeKey, runID uint64
+	isIncompressible bool
 }
 
 // NewPayloads returns the payloads of volume in the run that runID identifies.
@@ -64,6 +69,12 @@ func NewPayloads(runID uint64, volume *Volume) Payloads {
 	hash := fnv.New64a()
 	hash.Write([]byte(volume.Name + "\x00" + volume.ID))
 	return Payloads{volumeKey: hash.Sum64(), runID: runID}
+}
+
+// WithIncompressibleSectors returns p with the layout that isIncompressible selects. Each layout decodes both.
+func (p Payloads) WithIncompressibleSectors(isIncompressible bool) Payloads {
+	p.isIncompressible = isIncompressible
+	return p
 }
 
 // FillBuffer writes the payload of writeID at offset into data, whose length is a multiple of SectorBytes.
@@ -79,11 +90,23 @@ func (p Payloads) fillSector(sector *[SectorBytes]byte, writeID, offset uint64) 
 	binary.LittleEndian.PutUint64(sector[16:], writeID)
 	binary.LittleEndian.PutUint64(sector[24:], offset)
 	state := mixBits(mixBits(p.volumeKey^p.runID^writeID) ^ offset)
-	for index := sectorHeaderBytes; index < sectorRandomEnd; index += 8 {
+	randomEnd := sectorRandomEnd
+	if p.isIncompressible {
+		randomEnd = SectorBytes
+	}
+	for index := sectorHeaderBytes; index < randomEnd; index += 8 {
 		state += 0xa0761d6478bd642f
 		binary.LittleEndian.PutUint64(sector[index:index+8], mixBits(state))
 	}
-	copy(sector[sectorRandomEnd:], sectorFiller)
+	copy(sector[randomEnd:], sectorFiller)
+	if p.isIncompressible {
+		toggleHeaderMask(sector[:sectorHeaderBytes], sector)
+	}
+}
+
+// toggleHeaderMask writes the header of sector, XORed with the bytes that follow it, to destination.
+func toggleHeaderMask(destination []byte, sector *[SectorBytes]byte) {
+	subtle.XORBytes(destination, sector[:sectorHeaderBytes], sector[sectorHeaderBytes:2*sectorHeaderBytes])
 }
 
 // mixBits is the output function of the wyrand generator.
@@ -109,8 +132,13 @@ func (p Payloads) decodeSector(sector *[SectorBytes]byte, offset uint64) Content
 	if *sector == zeroSector {
 		return ContentZero
 	}
-	writer := Payloads{volumeKey: p.volumeKey, runID: binary.LittleEndian.Uint64(sector[8:])}
-	writeID := Content(binary.LittleEndian.Uint32(sector[16:]))
+	header := [sectorHeaderBytes]byte(sector[:])
+	writer := Payloads{volumeKey: p.volumeKey, isIncompressible: binary.LittleEndian.Uint64(header[:]) != p.volumeKey}
+	if writer.isIncompressible {
+		toggleHeaderMask(header[:], sector)
+	}
+	writer.runID = binary.LittleEndian.Uint64(header[8:])
+	writeID := Content(binary.LittleEndian.Uint32(header[16:]))
 	var expected [SectorBytes]byte
 	writer.fillSector(&expected, uint64(writeID), offset)
 	switch {

@@ -36,6 +36,7 @@ package loadgen
 //
 // Each 512 B sector holds a 32 B header (volume, run, write ID, offset), 256 pseudorandom bytes and
 // 224 constant bytes. Half of the data is therefore incompressible, and no two sectors are equal.
+// With `--incompressible` every byte is pseudorandom, and the header is masked.
 
 // # The database mix
 //

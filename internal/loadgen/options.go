@@ -49,6 +49,8 @@ type Options struct {
 	// Prefill writes the whole working set before the load starts.
 	Prefill bool
 	Seed    uint64
+	// IsIncompressible makes every written byte pseudorandom. Otherwise half of them are.
+	IsIncompressible bool
 	// HistoryPath, if not empty, is the file to which the history is recorded.
 	HistoryPath string
 	// SamplesVolumes fills Result.VolumeSamples.

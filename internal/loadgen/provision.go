@@ -54,7 +54,8 @@ func (r *Run) provisionVolumes(ctx context.Context) error {
 			Name: v.name, ID: listing.GetId(), Group: listing.GetGroup(), IsSynchronous: isSynchronous(listing),
 			IsReused: v.isReused, Epoch: listing.GetEpoch(), Generation: listing.GetGeneration(),
 		}
-		v.listing, v.payloads = listing, history.NewPayloads(r.runID, declaration)
+		v.listing = listing
+		v.payloads = history.NewPayloads(r.runID, declaration).WithIncompressibleSectors(r.options.IsIncompressible)
 		v.isInitiallySynchronous = declaration.IsSynchronous
 		r.recordEvent(history.Event{Volume: declaration})
 		r.recordOwnership(listing, requestTime, r.getTime())

@@ -112,7 +112,9 @@ func newRun(options Options) (*Run, error) {
 		if r.historyFile, err = os.Create(options.HistoryPath); err != nil {
 			return nil, fmt.Errorf("create history: %w", err)
 		}
-		r.recorder = history.NewWriter(r.historyFile, history.Header{StartTime: r.startTime, RunID: r.runID})
+		r.recorder = history.NewWriter(r.historyFile, history.Header{
+			StartTime: r.startTime, RunID: r.runID, IsIncompressible: options.IsIncompressible,
+		})
 		r.closeHistory = sync.OnceValue(r.historyFile.Close)
 	}
 	return r, nil

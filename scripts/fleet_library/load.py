@@ -67,6 +67,7 @@ def build_bench_command(fleet: Fleet, client: Host, volume_class: VolumeClass, a
             "burst-duration": f"{arguments.burst_duration}s",
         }
     flags = ["--keep", "--json", "--volume-samples"] + ["--prefill"] * arguments.prefill
+    flags += ["--incompressible"] * arguments.incompressible
     return [fleet.binary, "bench", *flags, *(f"--{name}={value}" for name, value in options.items())]
 
 
