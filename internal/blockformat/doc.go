@@ -12,7 +12,7 @@ package blockformat
 //     KiB, and omits an incomplete last one.
 //   - Trims pass through: They free space. The cluster sees which blocks are used, and when they
 //     change.
-//   - Ciphertext does not compress: A saturated link between regions carries every byte.
+//   - Ciphertext does not compress: The links between regions carry all but the repeated sectors.
 //
 // LUKS does not detect a change of the ciphertext. `cryptsetup luksChangeKey` on `/dev/nbdN`
 // replaces the key, but a snapshot keeps the header that it was taken with.

@@ -6,11 +6,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/epochvol/epochvol/internal/config"
 	"github.com/epochvol/epochvol/internal/node"
 )
 
 func newNodeCommand(app *application) *cobra.Command {
 	var options node.Options
+	var compression config.Compression
 	command := &cobra.Command{
 		Use:   "node --name NAME",
 		Short: "Run a storage node, or administer nodes",
@@ -22,6 +24,9 @@ func newNodeCommand(app *application) *cobra.Command {
 			}
 			if options.Cluster, err = app.loadConfig(); err != nil {
 				return err
+			}
+			if command.Flags().Changed("compression") {
+				options.Cluster.Replication.Compression = compression
 			}
 			options.Logger = startLogger(app, slog.NewJSONHandler, "node", options.Name)
 			options.IndexMemoryBytes, err = node.ChooseIndexMemory(options.Cluster, options.Name)
@@ -38,7 +43,8 @@ func newNodeCommand(app *application) *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&options.Name, "name", "", "`name` of the node in the configuration")
-	command.Flags().Var(&options.Compression, "compression", "compression between regions: auto (while the link is saturated), off or always")
+	command.Flags().Var(&compression, "compression",
+		"replaces replication.compression of the configuration: auto, off or always")
 	command.AddCommand(newNodeListCommand(app), newNodeAddCommand(app), newNodeDrainCommand(app), newNodeRemoveCommand(app))
 	command.AddCommand(newNodeConvertCommand(app))
 	return command

@@ -107,6 +107,10 @@ type Replication struct {
 	// region, or 0 if unknown. The loss window then depends on it. It is at least 500KB, and its
 	// unit must end in B or B/s, since 400Mb and 10G can mean bits.
 	GuaranteedBandwidth Bandwidth `yaml:"guaranteed_bandwidth,omitempty"`
+	// Compression applies to the log and the repairs that a node sends to other regions: auto, off or always.
+	// The default, auto, always compresses, except during an upgrade or beside a mirror that has off. It
+	// then compresses the log only on a congested link. 0.5.0 refuses a file with this key.
+	Compression Compression `yaml:"compression,omitempty"`
 }
 
 // Security selects mutual TLS or plaintext. A listener on a non-loopback address requires

@@ -43,7 +43,8 @@ func TestLoadAppliesDefaultsAndResolvesPaths(t *testing.T) {
 	if expected := (Timeouts{10 * time.Second, 45 * time.Second, 10 * time.Minute}); cluster.Timeouts != expected {
 		t.Errorf("timeouts are %+v, expected %+v", cluster.Timeouts, expected)
 	}
-	if expected := (Replication{true, 0, 8 << 20, 14 * 24 * time.Hour, 0}); cluster.Replication != expected {
+	expected := Replication{true, 0, 8 << 20, 14 * 24 * time.Hour, 0, CompressionAuto}
+	if cluster.Replication != expected {
 		t.Errorf("replication is %+v, expected %+v", cluster.Replication, expected)
 	}
 	if expected := filepath.Join(directory, "certificates"); cluster.Security.CertificateDirectory != expected {

@@ -13,8 +13,8 @@ package node
 // checks. `/healthz` answers 200 while the event loop responds. `/readyz` answers 200 once the node
 // is healthy and a controller has registered it.
 //
-// A node compresses traffic between regions while a link is saturated. `--compression always` also
-// saves bytes below that, at a cost in CPU time.
+// A node compresses the log and the repairs that it sends to other regions, unless
+// `replication.compression` or `--compression` is `off`.
 
 // # The scrub
 //

@@ -98,7 +98,7 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 	defer deductSocketMemory(0)
 	i.transport = transport.NewTransport(transport.Options{
 		Dial: dataNetwork.DialAddress, Accept: i.acceptSession, IsAccepting: i.isAcceptingSessions,
-		Region: settings.Region, Compression: p.Compression, Logger: p.Logger,
+		Region: settings.Region, Logger: p.Logger,
 	})
 	storeFailures := make(chan error, 1)
 	if i.engine, err = replication.NewEngine(replication.Options{
@@ -107,6 +107,7 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 		BackfillBytesPerSecond: uint64(p.Cluster.Replication.BackfillRate), ScrubBytesPerSecond: uint64(p.Cluster.Replication.ScrubRate),
 		GuaranteedBytesPerSecond: uint64(p.Cluster.Replication.GuaranteedBandwidth),
 		MaxRetainedBytes:         i.scaleToMemoryLimit(replication.DefaultMaxRetainedBytes),
+		Compression:              p.Cluster.Replication.Compression,
 		ScrubPeriod:              p.Cluster.Replication.ScrubPeriod,
 		OnFailure:                func(err error) { storeFailures <- err },
 	}); err != nil {

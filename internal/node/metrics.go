@@ -143,6 +143,8 @@ func (i *instance) collectStoreMetrics(s metricSink) {
 func (i *instance) collectNetworkMetrics(s metricSink) {
 	statistics := i.transport.GetStatistics()
 	s.addCounter("wan_sent_bytes_total", "Bytes sent to nodes of other regions, after compression.", statistics.CrossRegionSentBytes)
+	s.addCounter("wan_uncompressed_bytes_total", "Bytes sent to nodes of other regions, before compression.",
+		statistics.CrossRegionSentBytes+statistics.CompressionSavedBytes)
 	s.addCounter("wan_received_bytes_total", "Bytes received from nodes of other regions.", statistics.CrossRegionReceivedBytes)
 	s.addCounter("wan_compression_saved_bytes_total", "Bytes that compression removed from what this node sent.", statistics.CompressionSavedBytes)
 	s.addCounter("wan_resent_bytes_total", "Bytes sent again on another connection because the first was late.", statistics.ResentBytes)

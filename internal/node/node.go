@@ -15,16 +15,14 @@ import (
 	"github.com/epochvol/epochvol/internal/security"
 	"github.com/epochvol/epochvol/internal/slowdown"
 	"github.com/epochvol/epochvol/internal/store"
-	"github.com/epochvol/epochvol/internal/transport"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
 // Options configures RunNode.
 type Options struct {
-	Cluster     *config.Cluster
-	Name        string
-	Compression transport.Compression
-	Logger      *slog.Logger
+	Cluster *config.Cluster
+	Name    string
+	Logger  *slog.Logger
 	// IndexMemoryBytes is the result of ChooseIndexMemory. 0 selects the store's default.
 	IndexMemoryBytes uint64
 }

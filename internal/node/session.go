@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"golang.org/x/sync/semaphore"
 
@@ -83,9 +82,7 @@ func (i *instance) acceptSession(accepted *transport.Session) transport.Handler 
 // SendMessage implements replication.Session.
 func (s *peerSession) SendMessage(vector *pool.Vector) {
 	if queue := &s.instance.slowdown.Outbound; queue.IsActive() {
-		message := slices.Concat(vector.Slices...)
-		vector.ReleaseVector()
-		queue.AddDelivery(func() { s.Session.SendMessage([][]byte{message}) })
+		queue.AddDelivery(func() { s.SendVector(vector) })
 		return
 	}
 	s.SendVector(vector)
@@ -163,6 +160,11 @@ func (s *peerSession) checkClaimedNode(message *replication.Message) error {
 		return fmt.Errorf("the peer claims to be %s, but its certificate names %s", claimed, s.certificateName)
 	}
 	return nil
+}
+
+// HandleCompression implements transport.Handler.
+func (s *peerSession) HandleCompression(tag uint64, savedBytes int) {
+	s.instance.loop.PostCallback(func() { s.instance.engine.HandleCompression(s, tag, savedBytes) })
 }
 
 func (s *peerSession) HandleClose(cause error) {

@@ -22,6 +22,8 @@ func (d replyDetector) HandleMessage(*pool.Buffer, int) error {
 	return nil
 }
 
+func (replyDetector) HandleCompression(uint64, int) {}
+
 func (d replyDetector) HandleClose(error) { d <- false }
 
 // requestLease reports whether east-1 answers a lease request that claims to come from west-1.

@@ -9,6 +9,8 @@ type Vector struct {
 	Counter
 	Slices  [][]byte
 	buffers []*Buffer
+	// Compression applies if the vector is a message to another region.
+	Compression CompressionPlan
 }
 
 var vectors = Pool[Vector, *Vector]{MaxIdleCount: 512}
@@ -43,4 +45,5 @@ func (v *Vector) ResetObject() {
 	}
 	v.Slices = ResetSlice(v.Slices, maxIdleSliceCount)
 	v.buffers = ResetSlice(v.buffers, maxIdleSliceCount)
+	v.Compression = CompressionPlan{Sections: ResetSlice(v.Compression.Sections, maxIdleSliceCount)}
 }

@@ -38,6 +38,9 @@ func (b *batch) appendFragment(fragment wire.Fragment, data []byte, buffer *pool
 	fragment.PayloadBytes = uint64(len(data))
 	b.header.AppendFragment(&fragment)
 	b.appendPayload(data, buffer)
+	if len(data) > 0 {
+		b.payload.Compression.AppendSection(fragment.GroupID, len(data))
+	}
 	b.weight += len(data) + entryOverheadBytes
 }
 

@@ -77,14 +77,20 @@ func (s *stream) hasBudgetFor(sequence store.Sequence, now time.Duration) bool {
 	if s.mustAwaitTurn(sequence) || sequence > o.confirmed && !s.hasUplinkRoomFor(sequence, now) {
 		return false
 	}
-	return p.sender.flow.CanAcknowledge(flow.Write{
+	return p.sender.flow.CanAcknowledge(s.describeWrite(sequence, now), now)
+}
+
+// describeWrite returns what the acknowledgement of sequence, the next one, would add to the stream's link.
+func (s *stream) describeWrite(sequence store.Sequence, now time.Duration) flow.Write {
+	o := s.owner
+	return flow.Write{
 		UnsentBytes:        s.countUnsentBytes(max(sequence, o.reserved)) - s.share.UnsentBytes,
 		ExposedBytes:       o.countBytesBetween(max(o.confirmed, sequence-1), sequence),
 		GroupBytes:         o.countBytesBetween(o.confirmed, o.appended),
 		BulkBytes:          o.countBulkBytesBefore(sequence),
 		IsConfirmed:        sequence <= o.confirmed,
 		IsStandbySuspended: o.standby != nil && o.standby.peer.sender.flow.IsSuspended(now),
-	}, now)
+	}
 }
 
 // overtakesStarvedWrite reports whether sequence, once acknowledged, would be sent before a write that

@@ -23,6 +23,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/epochvol/epochvol/internal/capacity"
+	"github.com/epochvol/epochvol/internal/config"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/replication/transfer"
 	"github.com/epochvol/epochvol/internal/store"
@@ -48,6 +49,7 @@ type Options struct {
 	BackfillBytesPerSecond uint64
 	// GuaranteedBytesPerSecond is what the node's region can always send to each other region, or 0.
 	GuaranteedBytesPerSecond uint64
+	Compression              config.Compression
 	// ScrubBytesPerSecond is a scrub's minimum rate. 0 disables scrubbing.
 	ScrubBytesPerSecond uint64
 	// ScrubPeriod is the time in which the whole store is read once.
@@ -280,6 +282,7 @@ func (e *Engine) runTick() {
 	if e.IsReady() {
 		e.updateRegionBacklogs(now)
 		e.updateRegionShares()
+		e.updateCompressionCredit()
 		e.offerTailsOfAbsentOwners(now)
 		e.connectToSilentOwners(now)
 		e.sendTailOffers(now)

@@ -151,7 +151,7 @@ func (p *peer) grantLease(l *link, request *wire.LeaseRequest) {
 		SendNanoseconds: request.SendNanoseconds, StoreId: e.identity.StoreId, SealNumber: e.sealNumber,
 		Space: e.describeSpace(), GrantNanoseconds: int64(now), LacksLease: p.isLackingLease(now),
 		PauseNanoseconds: int64(e.pauseTime), MinListedIncarnation: e.minListedIncarnation, Incarnation: e.identity.Incarnation,
-		IsFetchingPrimaryTail: e.transfers.IsFetchingPrimaryTail(),
+		IsFetchingPrimaryTail: e.transfers.IsFetchingPrimaryTail(), SendsFrames: e.sendsFrames(),
 	}
 	p.setGrantQuorum(grant)
 	for _, pending := range p.seals {
@@ -183,6 +183,7 @@ func (p *peer) applyGrant(grant *wire.LeaseGrant) {
 	}
 	p.appliedSealNumber, p.leaseStoreID, p.leaseProgressTime = grant.SealNumber, grant.StoreId, now
 	p.applySpace(grant.Space, now)
+	p.compression.lacksFrames = !grant.SendsFrames
 	p.notePrimaryTailFetch(grant.IsFetchingPrimaryTail, now)
 	p.noteContact(now)
 	if !grant.LacksLease {

@@ -46,6 +46,8 @@ type peer struct {
 	sender sender
 	source *transfer.Source
 	relay  peerRelay
+
+	compression peerCompression
 	// sourceLink is the session of source, or nil.
 	sourceLink *link
 	// accepted holds the newest session of each lane that the peer opened.
@@ -142,6 +144,7 @@ func (p *peer) runTick(now time.Duration) {
 	}
 	p.savePosition()
 	p.sender.runTick(now)
+	p.compression.resumeOwners()
 	p.source.RunTick(now)
 	for _, l := range p.accepted {
 		// Only an owner that has requested no lease for this long can have left a dead session behind.
@@ -169,7 +172,9 @@ func (l *link) sendMessage(header *wire.PeerMessage, payload *pool.Vector) {
 	}
 	e := l.peer.engine
 	header.StoreId, header.StorePosition = e.identity.StoreId, uint64(e.commit.durablePosition)
-	l.session.SendMessage(encodeMessage(header, payload))
+	message := encodeMessage(header, payload)
+	l.planCompression(header, message)
+	l.session.SendMessage(message)
 }
 
 func (p *peer) closeSessions() {

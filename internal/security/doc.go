@@ -38,7 +38,6 @@ package security
 // which prevents DNS rebinding. No process reads proxy settings from the operator's environment to
 // reach the cluster.
 //
-// docs/reference/nbd.md has the limits of NBD. On a saturated link between regions each write is
-// compressed by itself, so no tenant's data is compressed against another's. The volume of
-// encrypted traffic still shows how well the writes compress in total; `epochvol node --compression
-// off` hides that too.
+// docs/reference/nbd.md has the limits of NBD. Between regions, only the writes of one group are
+// compressed together, so no tenant's data is compressed against another's. The volume of encrypted
+// traffic still shows how well the writes compress; `replication.compression: off` hides that too.

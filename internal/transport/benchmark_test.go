@@ -1,14 +1,13 @@
 package transport
 
 import (
-	"cmp"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/wan"
 )
 
@@ -31,7 +30,7 @@ func measureThroughput(b *testing.B, options fixtureOptions, maxStripeCount, mes
 	}
 	sendMessage := func(index int) {
 		window <- struct{}{}
-		session.SendMessage(messages[index%len(messages)])
+		sendEncoded(session.Session, messages[index%len(messages)], options.encoding)
 	}
 	// The warm-up opens the stripes and fills the window, so the loop runs at the rate of delivery.
 	for index, startTime := 0, time.Now(); time.Since(startTime) < 500*time.Millisecond+15*options.link.RoundTrip; index++ {
@@ -69,7 +68,8 @@ func BenchmarkCrossRegion(b *testing.B) {
 		for _, maxStripeCount := range []int{1, 8, 32} {
 			b.Run(fmt.Sprintf("loss=%v/stripes=%d", lossPercent, maxStripeCount), func(b *testing.B) {
 				link := wan.Link{RoundTrip: 80 * time.Millisecond, LossPercent: lossPercent}
-				measureThroughput(b, fixtureOptions{usesTLS: true, isCrossRegion: true, compression: CompressionOff, link: link}, maxStripeCount, 256<<10, 100)
+				options := fixtureOptions{usesTLS: true, isCrossRegion: true, link: link}
+				measureThroughput(b, options, maxStripeCount, 256<<10, 100)
 			})
 		}
 	}
@@ -78,62 +78,14 @@ func BenchmarkCrossRegion(b *testing.B) {
 func BenchmarkCompression(b *testing.B) {
 	for _, link := range []wan.Link{{}, {RoundTrip: 80 * time.Millisecond, Bandwidth: 125e6}} {
 		for _, randomPercent := range []int{50, 100} {
-			for _, mode := range []Compression{CompressionOff, CompressionAuto, CompressionAlways} {
-				b.Run(fmt.Sprintf("bandwidth=%d/random=%d/%s", link.Bandwidth, randomPercent, &mode), func(b *testing.B) {
-					measureThroughput(b, fixtureOptions{usesTLS: true, isCrossRegion: true, compression: mode, link: link}, 32, 256<<10, randomPercent)
+			for _, encoding := range []pool.Encoding{pool.EncodingNone, pool.EncodingFrames} {
+				name := fmt.Sprintf("bandwidth=%d/random=%d/encoding=%d", link.Bandwidth, randomPercent, encoding)
+				b.Run(name, func(b *testing.B) {
+					options := fixtureOptions{usesTLS: true, isCrossRegion: true, encoding: encoding, link: link}
+					measureThroughput(b, options, 32, 256<<10, randomPercent)
 				})
 			}
 		}
-	}
-}
-
-// BenchmarkCompressionBelowCapacity offers 131 MB/s to a link without a bandwidth limit.
-func BenchmarkCompressionBelowCapacity(b *testing.B) {
-	message := slices.Collect(slices.Chunk(createBlocks(512<<10, 50), 4096))
-	for _, mode := range []Compression{CompressionOff, CompressionAuto, CompressionAlways} {
-		b.Run(mode.String(), func(b *testing.B) {
-			f := createFixture(b, fixtureOptions{
-				usesTLS: true, isCrossRegion: true, compression: mode,
-				link: wan.Link{RoundTrip: 80 * time.Millisecond}, onServerMessage: func(*Session, []byte) {},
-			})
-			session, ticker := f.openSession(32), time.NewTicker(4*time.Millisecond)
-			defer ticker.Stop()
-			sendMessage := func() {
-				<-ticker.C
-				session.SendMessage(message)
-			}
-			for range 500 {
-				sendMessage()
-			}
-			startCPUTime, startBytes := getProcessCPUTime(b), f.client.GetStatistics().CrossRegionSentBytes
-			for b.Loop() {
-				sendMessage()
-			}
-			reportCosts(b, f, startCPUTime, startBytes, len(message)*4096)
-		})
-	}
-}
-
-// BenchmarkCompressPayload measures the sender's cost alone, including its backoff on incompressible data.
-func BenchmarkCompressPayload(b *testing.B) {
-	const dataBytes = 16 << 20
-	var rows []byte
-	for random := rand.New(rand.NewPCG(1, 0)); len(rows) < dataBytes; {
-		rows = fmt.Appendf(rows, "%d|customer-%d|%x|shipped|2027-01-%02d\n", len(rows), random.IntN(1e5), random.Uint32(), 1+random.IntN(28))
-	}
-	for name, data := range map[string][]byte{"random": createBlocks(dataBytes, 100), "half-zeros": createBlocks(dataBytes, 50), "text-rows": rows} {
-		b.Run(name, func(b *testing.B) {
-			var c compressor
-			sentBytes := 0
-			for offset := 0; b.Loop(); offset = (offset + crossRegionChunkBytes) % dataBytes {
-				c.resetOutput()
-				compressed := c.compressPayload([][]byte{data[offset:][:crossRegionChunkBytes]}, crossRegionChunkBytes)
-				sentBytes += cmp.Or(len(compressed), crossRegionChunkBytes)
-			}
-			totalBytes := float64(b.N * crossRegionChunkBytes)
-			b.ReportMetric(float64(b.Elapsed())/totalBytes*4096, "ns/4KiB")
-			b.ReportMetric(float64(sentBytes)/totalBytes, "wire-ratio")
-		})
 	}
 }
 

@@ -43,6 +43,8 @@ type endpoint struct {
 	causes   chan error
 	// savedBytes is the sum over the received messages.
 	savedBytes atomic.Uint64
+	// reportedBytes is the sum over the sent messages of the saved bytes, each multiplied by its tag.
+	reportedBytes atomic.Uint64
 	// onMessage replaces messages if it is set.
 	onMessage func(session *Session, data []byte)
 }
@@ -62,6 +64,21 @@ func (e *endpoint) HandleMessage(message *pool.Buffer, savedBytes int) error {
 	return nil
 }
 
+func (e *endpoint) HandleCompression(tag uint64, savedBytes int) {
+	e.reportedBytes.Add(tag * uint64(savedBytes))
+}
+
+// sendEncoded sends buffers with the tag 1, as one section in encoding.
+func sendEncoded(session *Session, buffers [][]byte, encoding pool.Encoding) {
+	vector := pool.AllocateVector()
+	vector.Compression.Encoding, vector.Compression.Tag = encoding, 1
+	for _, data := range buffers {
+		vector.AppendSlice(data, nil)
+		vector.Compression.AppendSection(0, len(data))
+	}
+	session.SendVector(vector)
+}
+
 func (e *endpoint) HandleClose(cause error) {
 	e.causes <- cause
 	close(e.causes)
@@ -69,7 +86,8 @@ func (e *endpoint) HandleClose(cause error) {
 
 type fixtureOptions struct {
 	usesTLS, isCrossRegion bool
-	compression            Compression
+	// encoding applies to measureThroughput.
+	encoding pool.Encoding
 	// link puts the emulated WAN between the regions if its RoundTrip is set.
 	link            wan.Link
 	onServerMessage func(session *Session, data []byte)
@@ -106,7 +124,7 @@ func createFixture(tb testing.TB, options fixtureOptions) *fixture {
 		startWAN(tb, cluster, options.link)
 	}
 	transportOptions := Options{
-		Dial: nodeNetwork.DialAddress, Region: "east", Compression: options.compression, Logger: slog.New(slog.DiscardHandler),
+		Dial: nodeNetwork.DialAddress, Region: "east", Logger: slog.New(slog.DiscardHandler),
 		IsAccepting: func() bool { return true },
 		Accept: func(session *Session) Handler {
 			accepted := newEndpoint()

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+
+	"github.com/epochvol/epochvol/internal/compression"
+	"github.com/epochvol/epochvol/internal/pool"
 )
 
 // Each TCP connection of a session, a stripe, starts with a hello from the node that opened the session
@@ -30,8 +33,8 @@ const (
 	helloFlagJoin        = 1 << 0
 	helloFlagCrossRegion = 1 << 1
 
-	// chunkFlagCompressed marks the payload as one s2 block.
-	chunkFlagCompressed = 1 << 0
+	// chunkFlagS2 and chunkFlagFrames name the payload's encoding, which package compression specifies.
+	chunkFlagS2, chunkFlagFrames = 1 << 0, 1 << 2
 	// chunkFlagBacklog asks the node that opened the session for more stripes.
 	chunkFlagBacklog = 1 << 1
 
@@ -41,7 +44,7 @@ const (
 	MaxStripeCount = 64
 
 	// A chunk on a slow stripe delays every later message, so chunks are smaller between regions.
-	crossRegionChunkBytes = 128 << 10
+	crossRegionChunkBytes = compression.MaxChunkBytes
 	sameRegionChunkBytes  = 512 << 10
 	maxChunkCount         = MaxMessageBytes / crossRegionChunkBytes
 )
@@ -170,11 +173,11 @@ func decodeHeader(encoded []byte, chunkBytes int) (chunkHeader, error) {
 	}
 	start, end := h.getRange(chunkBytes)
 	isPayloadValid := h.payloadBytes == end-start
-	if h.flags&chunkFlagCompressed != 0 {
+	if h.getEncoding() != pool.EncodingNone {
 		isPayloadValid = h.payloadBytes < end-start
 	}
 	if h.messageBytes > MaxMessageBytes || h.chunkIndex >= countChunks(h.messageBytes, chunkBytes) ||
-		h.flags&^(chunkFlagCompressed|chunkFlagBacklog) != 0 || !isPayloadValid {
+		h.flags&^chunkFlagBacklog != encodingFlags[h.getEncoding()] || !isPayloadValid {
 		return chunkHeader{}, fmt.Errorf("invalid chunk header: %+v", h)
 	}
 	return h, nil

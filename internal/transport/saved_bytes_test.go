@@ -1,18 +1,34 @@
 package transport
 
-import "testing"
+import (
+	"testing"
 
-func TestReceiverLearnsWhatCompressionSaved(t *testing.T) {
+	"github.com/epochvol/epochvol/internal/pool"
+)
+
+func TestBothSidesLearnWhatCompressionSaved(t *testing.T) {
 	const messageBytes = 1 << 20
-	for compression, minSavedBytes := range map[Compression]uint64{CompressionOff: 0, CompressionAlways: messageBytes / 3} {
-		f := createFixture(t, fixtureOptions{isCrossRegion: true, compression: compression})
+	for _, test := range []struct {
+		encoding                    pool.Encoding
+		isCrossRegion, isCompressed bool
+	}{
+		{pool.EncodingNone, true, false},
+		{pool.EncodingS2, true, true},
+		{pool.EncodingFrames, true, true},
+		{pool.EncodingFrames, false, false},
+	} {
+		f := createFixture(t, fixtureOptions{isCrossRegion: test.isCrossRegion})
 		sender, receiver := f.openSession(1), receiveValue(t, f.accepted)
 		message := [][]byte{createBlocks(messageBytes, 50)}
-		sender.SendMessage(message)
+		sendEncoded(sender.Session, message, test.encoding)
 		expectMessages(t, receiver, message)
-		actual, expected := receiver.savedBytes.Load(), f.client.GetStatistics().CompressionSavedBytes
-		if actual != expected || actual < minSavedBytes {
-			t.Errorf("compression=%s: savedBytes=%d, expected %d and at least %d", &compression, actual, expected, minSavedBytes)
+		receivedBytes, reportedBytes := receiver.savedBytes.Load(), sender.reportedBytes.Load()
+		isExpected := test.isCompressed && receivedBytes > messageBytes/3 || !test.isCompressed && receivedBytes == 0
+		if !isExpected || reportedBytes != receivedBytes {
+			t.Errorf("%+v: the receiver counts %d saved bytes, and the sender %d", test, receivedBytes, reportedBytes)
 		}
+		waitUntil(t, "the statistics count the saved bytes", func() bool {
+			return f.client.GetStatistics().CompressionSavedBytes == receivedBytes
+		})
 	}
 }

@@ -75,7 +75,10 @@ type outgoingChunk struct {
 	// payloadEndIndex is the end of the chunk's buffers in stripeWriter.payloads.
 	payloadEndIndex int
 	// vector is a reference that keeps the payload valid until its write has returned.
-	vector *pool.Vector
+	vector                      *pool.Vector
+	isDuplicate, isCompressible bool
+	// encoded replaces the payload, unless it is nil.
+	encoded *pool.Buffer
 }
 
 // stripeWriter takes chunks from the session's queue whenever its connection has accepted the previous
@@ -85,7 +88,6 @@ type stripeWriter struct {
 	connection net.Conn
 	handler    *socketio.Handler
 	isIdle     bool // Guarded by session.mutex.
-	compressor compressor
 	// lastBatchTime stays zero inside a region, where the first idle stripe causes the least reordering.
 	lastBatchTime time.Time
 
@@ -99,10 +101,10 @@ type stripeWriter struct {
 	headers  []byte
 	buffers  net.Buffers
 	// unsent is the part of buffers that the connection has not accepted, while isSending is true.
-	unsent         net.Buffers
-	isSending      bool
-	batchBytes     int
-	shouldCompress bool
+	unsent    net.Buffers
+	isSending bool
+	// batchBytes is the size of buffers, and savedBytes what compression has removed from them.
+	batchBytes, savedBytes int
 }
 
 // writeChunks is the handler's step.
@@ -113,14 +115,22 @@ func (w *stripeWriter) writeChunks() (err error) {
 			if !w.takeBatch() {
 				return socketio.ErrWouldBlock
 			}
-			w.batchBytes = w.encodeBatch()
-			w.unsent, w.isSending = w.buffers, true
+			if w.selectCompressibleChunks() >= minBlockingBytes {
+				return socketio.BlockingWork(func() error {
+					w.encodeBatch()
+					return nil
+				})
+			}
+			w.encodeBatch()
 		}
 		if w.unsent, err = socketio.WriteBuffers(w.connection, w.unsent); err != nil {
 			return err
 		}
 		w.isSending = false
 		session.traffic.sentBytes.Add(uint64(w.batchBytes))
+		if w.savedBytes > 0 {
+			session.transport.compressionSavedBytes.Add(uint64(w.savedBytes))
+		}
 		w.releaseBatch()
 	}
 	return context.Cause(session.ctx)
@@ -130,6 +140,7 @@ func (w *stripeWriter) writeChunks() (err error) {
 func (w *stripeWriter) releaseBatch() {
 	for _, chunk := range w.chunks {
 		chunk.vector.ReleaseVector()
+		chunk.encoded.ReleaseBuffer()
 	}
 	clear(w.chunks)
 	clear(w.payloads)
@@ -158,9 +169,6 @@ func (w *stripeWriter) takeBatch() bool {
 	if session.parameters.isCrossRegion {
 		session.measureSendRate(byteCount)
 		w.lastBatchTime = session.sendRateTime
-		if session.isSaturated() {
-			session.compressionEndTime = time.Now().Add(compressionDuration)
-		}
 	}
 	if session.needsMoreStripes() {
 		if session.destination == nil {
@@ -168,7 +176,6 @@ func (w *stripeWriter) takeBatch() bool {
 		}
 		session.openStripes()
 	}
-	w.shouldCompress = session.shouldCompress()
 	if session.hasChunks() {
 		session.wakeWriter()
 	}
@@ -180,7 +187,10 @@ func (w *stripeWriter) takeChunk(chunkBytes int) bool {
 	session := w.session
 	if chunk := w.popLateChunk(); chunk != nil {
 		w.payloads = append(w.payloads, chunk.payload...)
-		w.chunks = append(w.chunks, outgoingChunk{chunk.header, len(w.payloads), chunk.vector.RetainVector()})
+		w.chunks = append(w.chunks, outgoingChunk{
+			header: chunk.header, payloadEndIndex: len(w.payloads), vector: chunk.vector.RetainVector(),
+			isDuplicate: true,
+		})
 		w.addTransmission(chunk, true)
 		return true
 	}
@@ -193,41 +203,28 @@ func (w *stripeWriter) takeChunk(chunkBytes int) bool {
 		payload := slices.Clone(payloads[len(w.payloads):])
 		w.addTransmission(&sentChunk{header: header, payload: payload, vector: vector.RetainVector()}, false)
 	}
-	w.payloads, w.chunks = payloads, append(w.chunks, outgoingChunk{header, len(payloads), vector})
+	w.payloads = payloads
+	w.chunks = append(w.chunks, outgoingChunk{header: header, payloadEndIndex: len(payloads), vector: vector})
 	return true
 }
 
-// encodeBatch fills buffers, and returns their total size.
-func (w *stripeWriter) encodeBatch() int {
+// encodeBatch compresses the batch and fills buffers, which the next write takes.
+func (w *stripeWriter) encodeBatch() {
+	w.compressChunks()
 	w.headers, w.buffers = w.headers[:0], w.buffers[:0]
-	w.compressor.resetOutput()
-	byteCount, payloadStartIndex := 0, 0
+	w.batchBytes, w.savedBytes = 0, 0
+	payloadStartIndex := 0
 	for _, chunk := range w.chunks {
 		header, payload := chunk.header, w.payloads[payloadStartIndex:chunk.payloadEndIndex]
 		payloadStartIndex = chunk.payloadEndIndex
-		if w.shouldCompress {
-			if compressed := w.compressor.compressPayload(payload, header.payloadBytes); compressed != nil {
-				w.session.transport.compressionSavedBytes.Add(uint64(header.payloadBytes - len(compressed)))
-				header.flags |= chunkFlagCompressed
-				header.payloadBytes, payload = len(compressed), append(payload[:0], compressed)
-			}
+		if chunk.encoded != nil {
+			w.savedBytes += header.payloadBytes - len(chunk.encoded.Data)
+			header.flags |= encodingFlags[chunk.vector.Compression.Encoding]
+			header.payloadBytes, payload = len(chunk.encoded.Data), append(payload[:0], chunk.encoded.Data)
 		}
 		w.headers = appendHeader(w.headers, header)
 		w.buffers = append(append(w.buffers, w.headers[len(w.headers)-headerBytes:]), payload...)
-		byteCount += headerBytes + header.payloadBytes
+		w.batchBytes += headerBytes + header.payloadBytes
 	}
-	return byteCount
-}
-
-// isSaturated reports whether chunks queue in the sockets, or no stripe can take the backlog. It requires the mutex.
-func (s *Session) isSaturated() bool {
-	stripeLimit := s.getStripeLimit()
-	return s.acknowledgementDelay > s.minAcknowledgementDelay+saturatedQueueDelay ||
-		len(s.writers) >= stripeLimit && s.hasBacklog(stripeLimit) && !slices.ContainsFunc(s.writers[:stripeLimit], func(w *stripeWriter) bool { return w.isIdle })
-}
-
-// shouldCompress requires the mutex.
-func (s *Session) shouldCompress() bool {
-	mode := s.transport.options.Compression
-	return s.parameters.isCrossRegion && (mode == CompressionAlways || mode == CompressionAuto && time.Now().Before(s.compressionEndTime))
+	w.unsent, w.isSending = w.buffers, true
 }

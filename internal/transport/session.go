@@ -66,8 +66,6 @@ type Session struct {
 	sendRate     float64
 	sendRateTime time.Time
 	limiter      stripeLimiter
-	// compressionEndTime is when automatic compression stops unless the link is saturated again.
-	compressionEndTime time.Time
 	resendState
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/epochvol/epochvol/internal/compression"
 	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/socketio"
 )
@@ -123,8 +124,8 @@ func (s *stripeReader) storeChunk(shouldWait bool) (err error) {
 	case err != nil:
 		return fmt.Errorf("chunk %+v: %w", s.header, err)
 	case isStored:
-	case s.header.flags&chunkFlagCompressed != 0:
-		err = decompressPayload(s.message.buffer.Data[start:end:end], s.payload)
+	case s.header.getEncoding() != pool.EncodingNone:
+		err = compression.DecodeChunk(s.message.buffer.Data[start:end:end], s.payload, s.header.getEncoding())
 	case s.isBuffered:
 		copy(s.message.buffer.Data[start:end], s.payload)
 	default:

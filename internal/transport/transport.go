@@ -34,12 +34,15 @@ var (
 	ErrQueueFull = errors.New("send queue is full")
 )
 
-// Handler receives the events of one session, one at a time.
+// Handler receives the events of one session. Only HandleCompression overlaps other calls.
 type Handler interface {
 	// HandleMessage takes over the reference to message. It runs on the reactor, and pauses the
 	// reception by returning socketio.BlockingWork, which must finish the handling.
 	// Any other error closes the session. savedBytes is what compression removed from message.
 	HandleMessage(message *pool.Buffer, savedBytes int) error
+	// HandleCompression reports that compression has removed savedBytes from one chunk of the sent
+	// message whose plan has tag. It precedes the chunk's transmission, and must not block.
+	HandleCompression(tag uint64, savedBytes int)
 	// HandleClose is the last call, and is made exactly once, also after Session.Close.
 	HandleClose(cause error)
 }
@@ -53,7 +56,6 @@ type Options struct {
 	// IsAccepting may block. While it returns false, handshakes are refused, so a peer sends no message.
 	IsAccepting func() bool
 	Region      string
-	Compression Compression
 	Logger      *slog.Logger
 }
 

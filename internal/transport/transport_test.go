@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/network"
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/security"
 	"github.com/epochvol/epochvol/internal/socketio"
 	"github.com/epochvol/epochvol/internal/wan"
@@ -29,7 +30,8 @@ func createBlocks(byteCount, randomPercent int) []byte {
 	return data
 }
 
-// sendRandomMessages sends sizes around the chunk boundaries and random sizes, each split into random buffers.
+// sendRandomMessages sends sizes around the chunk boundaries and random sizes, each split into random buffers
+// and in a random encoding.
 func sendRandomMessages(session *Session, seed uint64) (messages [][]byte) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	data := append(createBlocks(2<<20, 50), createBlocks(2<<20, 100)...)
@@ -44,7 +46,7 @@ func sendRandomMessages(session *Session, seed uint64) (messages [][]byte) {
 			length := random.IntN(len(rest) + 1)
 			buffers, rest = append(buffers, rest[:length]), rest[length:]
 		}
-		session.SendMessage(buffers)
+		sendEncoded(session, buffers, pool.Encoding(random.IntN(len(encodingFlags))))
 		messages = append(messages, message)
 	}
 	return messages
@@ -65,7 +67,7 @@ func TestMessagesArriveInOrderInBothDirections(t *testing.T) {
 	for name, options := range map[string]fixtureOptions{
 		"plaintext":   {},
 		"TLS":         {usesTLS: true},
-		"compression": {isCrossRegion: true, compression: CompressionAlways},
+		"compression": {isCrossRegion: true},
 		"WAN":         {isCrossRegion: true, usesTLS: true, link: slowLink},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -109,7 +111,7 @@ func TestFullQueueClosesSession(t *testing.T) {
 	}
 }
 
-func TestBacklogOfEitherSideOpensStripesAndEnablesCompression(t *testing.T) {
+func TestBacklogOfEitherSideOpensStripes(t *testing.T) {
 	for _, isServerSending := range []bool{false, true} {
 		f := createFixture(t, fixtureOptions{isCrossRegion: true, link: slowLink})
 		sender, receiver, senderTransport := f.openSession(6), receiveValue(t, f.accepted), f.client
@@ -121,8 +123,8 @@ func TestBacklogOfEitherSideOpensStripesAndEnablesCompression(t *testing.T) {
 			sender.SendMessage(message)
 			expectMessages(t, receiver, message)
 		}
-		if statistics := senderTransport.GetStatistics(); statistics.StripeCount != 1 || statistics.CompressionSavedBytes != 0 {
-			t.Fatalf("isServerSending=%t: %+v, expected one stripe and no compression without a backlog", isServerSending, statistics)
+		if statistics := senderTransport.GetStatistics(); statistics.StripeCount != 1 {
+			t.Fatalf("isServerSending=%t: %+v, expected one stripe without a backlog", isServerSending, statistics)
 		}
 		// Stripes beyond minStripeLimit need a rate that a busy machine may not reach within one backlog.
 		waitUntil(t, fmt.Sprintf("6 stripes are open with isServerSending=%t", isServerSending), func() bool {
@@ -134,9 +136,6 @@ func TestBacklogOfEitherSideOpensStripesAndEnablesCompression(t *testing.T) {
 			}
 			return senderTransport.GetStatistics().StripeCount == 6
 		})
-		if statistics := senderTransport.GetStatistics(); statistics.CompressionSavedBytes == 0 {
-			t.Errorf("isServerSending=%t: %+v, expected compression", isServerSending, statistics)
-		}
 	}
 }
 
@@ -277,7 +276,9 @@ var invalidStreams = map[string][]byte{
 	"payload size":      encodeChunk(chunkHeader{messageBytes: 1}, []byte{1, 2}),
 	"flags":             encodeChunk(chunkHeader{flags: 1 << 7}, nil),
 	"changed size":      append(encodeChunk(chunkHeader{messageBytes: crossRegionChunkBytes + 1, chunkIndex: 1}, []byte{1}), encodeChunk(chunkHeader{}, nil)...),
-	"decoded size":      encodeChunk(chunkHeader{messageBytes: 100, flags: chunkFlagCompressed}, []byte{1, 0, 7}),
+	"decoded size":      encodeChunk(chunkHeader{messageBytes: 100, flags: chunkFlagS2}, []byte{1, 0, 7}),
+	"missing frame":     encodeChunk(chunkHeader{messageBytes: 100, flags: chunkFlagFrames}, []byte{0, 1, 1, 7}),
+	"two encodings":     encodeChunk(chunkHeader{messageBytes: 100, flags: chunkFlagS2 | chunkFlagFrames}, nil),
 }
 
 func TestInvalidChunkIsAnError(t *testing.T) {
@@ -332,22 +333,4 @@ func FuzzReadHello(f *testing.F) {
 			t.Fatalf("%x was decoded as %+v", encoded, decoded)
 		}
 	})
-}
-
-func TestCompressorBacksOffAndResumes(t *testing.T) {
-	var c compressor
-	countCompressed := func(data []byte) (compressedCount int) {
-		for range 4 * maxSkipCount {
-			if c.resetOutput(); c.compressPayload([][]byte{data}, len(data)) != nil {
-				compressedCount++
-			}
-		}
-		return compressedCount
-	}
-	if count := countCompressed(createBlocks(8192, 100)); count != 0 || c.skipCount != maxSkipCount {
-		t.Errorf("random data: compressedCount=%d skipCount=%d, expected 0 and %d", count, c.skipCount, maxSkipCount)
-	}
-	if count := countCompressed(createBlocks(8192, 50)); count < 3*maxSkipCount {
-		t.Errorf("compressible data: compressedCount=%d, expected at least %d", count, 3*maxSkipCount)
-	}
 }

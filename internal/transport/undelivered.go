@@ -48,7 +48,7 @@ func (s *stripeReader) appendArrivedPages(pages [][]byte) [][]byte {
 		return pages
 	}
 	defer s.mutex.Unlock()
-	if s.target == nil || s.header.flags&chunkFlagCompressed != 0 {
+	if s.target == nil || s.header.getEncoding() != pool.EncodingNone {
 		return pages
 	}
 	arrived := slices.Clone(s.target[:len(s.target)-len(s.missing)])

@@ -1048,8 +1048,10 @@ type LeaseGrant struct {
 	QuorumGeneration uint64 `protobuf:"varint,701,opt,name=quorum_generation,json=quorumGeneration,proto3" json:"quorum_generation,omitempty"`
 	// As in LeaseRequest.
 	IsFetchingPrimaryTail bool `protobuf:"varint,720,opt,name=is_fetching_primary_tail,json=isFetchingPrimaryTail,proto3" json:"is_fetching_primary_tail,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// As a mirror, the grantor would compress a tail with the encoding of format 5.
+	SendsFrames   bool `protobuf:"varint,870,opt,name=sends_frames,json=sendsFrames,proto3" json:"sends_frames,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseGrant) Reset() {
@@ -1169,6 +1171,13 @@ func (x *LeaseGrant) GetQuorumGeneration() uint64 {
 func (x *LeaseGrant) GetIsFetchingPrimaryTail() bool {
 	if x != nil {
 		return x.IsFetchingPrimaryTail
+	}
+	return false
+}
+
+func (x *LeaseGrant) GetSendsFrames() bool {
+	if x != nil {
+		return x.SendsFrames
 	}
 	return false
 }
@@ -3248,7 +3257,7 @@ const file_peer_proto_rawDesc = "" +
 	"\tGroupSeal\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x126\n" +
-	"\acatalog\x18\x03 \x01(\v2\x1c.epochvol.wire.ExportCatalogR\acatalog\"\xb3\x04\n" +
+	"\acatalog\x18\x03 \x01(\v2\x1c.epochvol.wire.ExportCatalogR\acatalog\"\xd7\x04\n" +
 	"\n" +
 	"LeaseGrant\x12)\n" +
 	"\x10send_nanoseconds\x18\x01 \x01(\x03R\x0fsendNanoseconds\x12\x19\n" +
@@ -3265,7 +3274,8 @@ const file_peer_proto_rawDesc = "" +
 	"\vincarnation\x18\xed\x04 \x01(\x04R\vincarnation\x12\x1c\n" +
 	"\tquorum_id\x18\xbc\x05 \x01(\x06R\bquorumId\x12,\n" +
 	"\x11quorum_generation\x18\xbd\x05 \x01(\x04R\x10quorumGeneration\x128\n" +
-	"\x18is_fetching_primary_tail\x18\xd0\x05 \x01(\bR\x15isFetchingPrimaryTail\"e\n" +
+	"\x18is_fetching_primary_tail\x18\xd0\x05 \x01(\bR\x15isFetchingPrimaryTail\x12\"\n" +
+	"\fsends_frames\x18\xe6\x06 \x01(\bR\vsendsFrames\"e\n" +
 	"\tGroupFork\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +

@@ -52,6 +52,8 @@ type networkState struct {
 	slowHostIdleTime time.Duration
 	// compressedPercent is what compression removes from each message between regions.
 	compressedPercent int
+	// isCompressing replaces compressedPercent with the size that the transport would send.
+	isCompressing bool
 	// isLogReordered models stripes that share a slow link. A log session between regions receives bytes
 	// continuously, but its first message is complete only with the last one in flight.
 	isLogReordered bool
@@ -173,7 +175,7 @@ func (e *endpoint) SendMessage(vector *pool.Vector) {
 		data = e.node.simulation.applyGrantEdit(e.node, data)
 	}
 	if !e.node.simulation.isLostTailOffer(data) {
-		e.sendPacket(data)
+		e.sendPacket(data, e.compressMessage(vector, len(data)))
 	}
 }
 
@@ -214,7 +216,7 @@ func (e *endpoint) closeEndpoint() {
 	if e.isClosed = true; len(e.inFlight) > 0 {
 		e.inFlight = e.inFlight[:e.node.simulation.random.IntN(len(e.inFlight)+1)]
 	}
-	e.sendPacket(nil)
+	e.sendPacket(nil, 0)
 }
 
 // resetEndpoint closes the session without the engine's request.
@@ -227,15 +229,11 @@ func (e *endpoint) resetEndpoint() {
 	}
 }
 
-func (e *endpoint) sendPacket(data []byte) {
+func (e *endpoint) sendPacket(data []byte, savedBytes int) {
 	s, from, to := e.node.simulation, e.node.host, e.remote.node.host
 	delay := s.chooseLatency(from, to)
 	if e.instance != nil {
 		delay += e.instance.sendDelay
-	}
-	savedBytes := 0
-	if from.region != to.region {
-		savedBytes = len(data) * s.network.compressedPercent / 100
 	}
 	unsentBytes := 0
 	if e.usesFairUplink() && data != nil {

@@ -41,6 +41,7 @@ type node struct {
 	hasFlippedBit bool
 	// needsNewStoreID is true from then until the node serves again.
 	needsNewStoreID bool
+	compression     config.Compression
 }
 
 // diskBackup is an earlier state of a node's disk.
@@ -139,6 +140,7 @@ func (n *node) startProcess() {
 			ProcessID: s.random.Uint64() | 1, BackfillBytesPerSecond: s.backfillRate, ScrubBytesPerSecond: s.scrubRate, OnFailure: i.handleStoreFailure,
 			Region: regionNames[n.region], ScrubPeriod: time.Minute, ChecksIdleGroups: true, MaxRetainedBytes: s.maxRetainedBytes,
 			GuaranteedBytesPerSecond: uint64(s.cluster.Replication.GuaranteedBandwidth),
+			Compression:              n.compression,
 		})
 	}
 	if err != nil {

@@ -53,7 +53,7 @@ func (c *scenario) rescheduleQueuedPackets() {
 	c.network.idleTimes[east] = [regionCount]time.Duration{}
 	for _, p := range queue {
 		from, to := p.from.node.host, p.from.remote.node.host
-		delay := c.chooseLatency(from, to) + c.reserveBandwidth(from, to, len(p.data))
+		delay := c.chooseLatency(from, to) + c.reserveBandwidth(from, to, len(p.data)-p.savedBytes)
 		if p.arrivalTime = c.now + delay; p.packet == &p.from.inFlight[0] {
 			c.scheduleEvent(delay, p.from.deliverNext)
 		}

@@ -8,6 +8,15 @@ type account struct {
 	inFlightBytes uint64
 	// arrivedBytes is the part of a region's inFlightBytes that no longer needs its bandwidth. It is 0 for a link.
 	arrivedBytes uint64
+	// inFlightSavedBytes is what compression is known to have removed from inFlightBytes.
+	inFlightSavedBytes uint64
+	// rates count bytes on the wire, and logRates count them before compression.
+	rates
+	logRates rates
+}
+
+// rates measures the confirmations of an account in one unit.
+type rates struct {
 	averages
 	cluster confirmationCluster
 }
@@ -15,8 +24,7 @@ type account struct {
 // averages are the measured rates of an account.
 type averages struct {
 	// bytesPerSecond and loadBytesPerSecond are moving averages over averagingTime and loadTime, as
-	// of sampleTime. Both keep their values while nothing is confirmed. They count bytes after
-	// compression, and the load counts bytes before it, since the next write may be incompressible.
+	// of sampleTime. Both keep their values while nothing is confirmed.
 	bytesPerSecond, loadBytesPerSecond float64
 	sampleTime                         time.Duration
 	// sustainedSum is a moving average over loadTime that nothing raises ahead of the deliveries.
@@ -81,7 +89,7 @@ type confirmationCluster struct {
 // A sample's weight is the time since the previous one. If the follower confirms a large write in
 // several replies, the first and smallest sample would get nearly all of the weight. The averages
 // therefore rise to what the whole cluster has delivered since the start of the pause.
-func (a *account) addConfirmation(deliveredBytes uint64, bytesPerSecond float64, roundTrip, now time.Duration) {
+func (a *rates) addConfirmation(deliveredBytes uint64, bytesPerSecond float64, roundTrip, now time.Duration) {
 	c := &a.cluster
 	if now >= c.endTime && now-a.sampleTime > roundTrip/2 {
 		*c = confirmationCluster{base: a.averages, endTime: now + roundTrip/2}
@@ -117,12 +125,12 @@ func (a *averages) addRateSample(bytesPerSecond float64, now time.Duration) {
 
 // getSustainedBudgetBytes bounds every measured budget. A link that catches up delivers more than
 // the load for a second or so, but its mean over several seconds cannot exceed the load.
-func (a *account) getSustainedBudgetBytes() uint64 {
+func (a *rates) getSustainedBudgetBytes() uint64 {
 	return a.getReservedBudgetBytes(a.getSustainedRate())
 }
 
 // getSustainedRate returns the mean over loadTime, or since the start of a load that is younger.
-func (a *account) getSustainedRate() float64 {
+func (a *rates) getSustainedRate() float64 {
 	if a.sustainedWeight == 0 {
 		return 0
 	}
@@ -130,29 +138,29 @@ func (a *account) getSustainedRate() float64 {
 }
 
 // raiseRates records a delivered rate that the load is known to exceed.
-func (a *account) raiseRates(bytesPerSecond float64) {
+func (a *rates) raiseRates(bytesPerSecond float64) {
 	a.bytesPerSecond = max(a.bytesPerSecond, bytesPerSecond)
 	a.loadBytesPerSecond = max(a.loadBytesPerSecond, a.bytesPerSecond)
 }
 
-func (a *account) getAverageBudgetBytes() uint64 {
+func (a *rates) getAverageBudgetBytes() uint64 {
 	return uint64(a.bytesPerSecond * BudgetTime.Seconds())
 }
 
 // getLoadBudgetBytes corrects the long average for the idle time before a young load. For that part
 // of its weight it uses the short average, as far as the load's mean since its start supports that.
-func (a *account) getLoadBudgetBytes() uint64 {
+func (a *rates) getLoadBudgetBytes() uint64 {
 	missingRate := max(min(a.bytesPerSecond, a.getSustainedRate())-a.loadBytesPerSecond, 0)
 	return a.getReservedBudgetBytes(a.loadBytesPerSecond + missingRate*(1-a.sustainedWeight))
 }
 
 // getReservedBudgetBytes leaves a reserve for resends, whose size does not fall with the rate.
 // Up to MinBudgetBytes, which the minimum bandwidth covers, the short average suffices.
-func (a *account) getReservedBudgetBytes(bytesPerSecond float64) uint64 {
+func (a *rates) getReservedBudgetBytes(bytesPerSecond float64) uint64 {
 	loadBytes := subtractSaturating(uint64(bytesPerSecond*BudgetTime.Seconds()), MinBudgetBytes/5)
 	return max(loadBytes, min(a.getAverageBudgetBytes(), MinBudgetBytes))
 }
 
-func (a *account) getLateBudgetBytes() uint64 {
+func (a *rates) getLateBudgetBytes() uint64 {
 	return uint64(lateFraction * float64(min(a.getAverageBudgetBytes(), a.getLoadBudgetBytes())))
 }

@@ -11,7 +11,7 @@
 // MinBudgetBytes, or what guarantee.go permits. The rule applies to each link, and to the sum of a
 // node's links to one region.
 // Bytes that are acknowledged and not confirmed are called exposed. Beside those, the rule also
-// decides whether unacknowledged bytes are sent.
+// decides whether unacknowledged bytes are sent. compression.go applies it to compressed log.
 package flow
 
 import (
@@ -84,8 +84,9 @@ func (l *Link) hasRoomFor(write Write, now time.Duration) bool {
 
 // IsAwaitingRoom reports whether write does not fit in the budget, but will once the backlog has left.
 func (l *Link) IsAwaitingRoom(write Write, now time.Duration) bool {
-	budgetBytes := min(l.getBudgetBytes(&l.account, write, now), l.getBudgetBytes(&l.region.account, write, now))
-	return !l.CanAcknowledge(write, now) && write.ExposedBytes <= budgetBytes
+	linkBytes := l.getPotentialBudgetBytes(&l.account, write, now)
+	budgetBytes := min(linkBytes, l.getPotentialBudgetBytes(&l.region.account, write, now))
+	return !l.CanAcknowledge(write, now) && !l.IsAwaitingCompression(write, now) && write.ExposedBytes <= budgetBytes
 }
 
 // IsBudgetContended reports whether other groups have writes that await the budget, and it cannot take the
@@ -93,14 +94,16 @@ func (l *Link) IsAwaitingRoom(write Write, now time.Duration) bool {
 func (l *Link) IsBudgetContended(share Share, now time.Duration) bool {
 	isContended := func(a *account) bool {
 		otherBytes := subtractSaturating(a.load.UnconfirmedBytes+share.ExposedBytes, a.load.ExposedBytes+share.UnconfirmedBytes)
-		return otherBytes > MinWindowBytes && a.load.UnconfirmedBytes > l.getBudgetBytes(a, heaviestWrite, now)
+		return otherBytes > MinWindowBytes && a.load.UnconfirmedBytes > l.getPotentialBudgetBytes(a, heaviestWrite, now)
 	}
 	return isContended(&l.account) || isContended(&l.region.account)
 }
 
 // GetUnconfirmedLimitBytes returns the limit of CanAssignSequence.
 func (l *Link) GetUnconfirmedLimitBytes() uint64 {
-	return max(uint64(l.bytesPerSecond*unconfirmedLogTime.Seconds()), MinBudgetBytes) + l.getLatencyBytes()
+	return l.getLatencyBytes() + l.getLogLimitBytes(&l.account, func(unit rateUnit) uint64 {
+		return max(uint64(l.getRates(unit).bytesPerSecond*unconfirmedLogTime.Seconds()), MinBudgetBytes)
+	})
 }
 
 // CanAssignSequence reports whether a write of writeBytes may join the link's unconfirmed log, which
@@ -152,14 +155,19 @@ func (l *Link) CanSendUnacknowledged(now time.Duration) bool {
 }
 
 // getBudgetBytes returns write's budget in a, which is the account of the link or of its region.
-// A group leaves headroom in proportion to its outstanding bytes, so heavy groups wait first.
 func (l *Link) getBudgetBytes(a *account, write Write, now time.Duration) uint64 {
-	measuredBytes, minBytes := l.getMeasuredBudgetBytes(a, now), l.getMinBudgetBytes(write.GroupBytes, now)
+	return l.getLogLimitBytes(a, func(unit rateUnit) uint64 { return l.getRateBudgetBytes(a, unit, write, now) })
+}
+
+// getRateBudgetBytes returns the budget in one unit.
+// A group leaves headroom in proportion to its outstanding bytes, so heavy groups wait first.
+func (l *Link) getRateBudgetBytes(a *account, unit rateUnit, write Write, now time.Duration) uint64 {
+	measuredBytes, minBytes := l.getMeasuredBudgetBytes(a, unit, now), l.getMinBudgetBytes(unit, write.GroupBytes, now)
 	if a != &l.account && !write.IsConfirmed {
-		measuredBytes = min(measuredBytes, l.getMaxRegionBudgetBytes())
+		measuredBytes = min(measuredBytes, l.getMaxRegionBudgetBytes(unit))
 	}
 	if l.IsSuspended(now) || write.IsStandbySuspended {
-		measuredBytes, minBytes = min(measuredBytes, a.getAverageBudgetBytes()), 0
+		measuredBytes, minBytes = min(measuredBytes, a.getRates(unit).getAverageBudgetBytes()), 0
 	}
 	measuredBytes -= min(write.GroupBytes/4, measuredBytes/8)
 	// A small write gets as much of the minimum as the bulk write before it did.
@@ -169,48 +177,51 @@ func (l *Link) getBudgetBytes(a *account, write Write, now time.Duration) uint64
 }
 
 // getMaxRegionBudgetBytes lets a load that is still queued raise the budget ahead of its mean.
-func (l *Link) getMaxRegionBudgetBytes() uint64 {
-	sustainedBytes := l.region.getSustainedBudgetBytes()
+func (l *Link) getMaxRegionBudgetBytes(unit rateUnit) uint64 {
+	regionRates := l.region.getRates(unit)
+	sustainedBytes := regionRates.getSustainedBudgetBytes()
 	if !l.isLimitedByBudget() {
 		return sustainedBytes
 	}
-	return max(sustainedBytes, uint64(sustainedFraction*float64(l.region.getLoadBudgetBytes())))
+	return max(sustainedBytes, uint64(sustainedFraction*float64(regionRates.getLoadBudgetBytes())))
 }
 
-func (l *Link) getMinBudgetBytes(groupBytes uint64, now time.Duration) uint64 {
+func (l *Link) getMinBudgetBytes(unit rateUnit, groupBytes uint64, now time.Duration) uint64 {
 	if l.region.guarantee.IsWithheld {
 		return 0
 	}
-	return max(l.getDefaultMinBudgetBytes(now), l.getGuaranteedBudgetBytes(groupBytes, now))
+	return max(l.getDefaultMinBudgetBytes(unit, now), l.getGuaranteedBudgetBytes(groupBytes, now))
 }
 
-func (l *Link) getDefaultMinBudgetBytes(now time.Duration) uint64 {
+func (l *Link) getDefaultMinBudgetBytes(unit rateUnit, now time.Duration) uint64 {
 	// The node's regions share the minimum, because a witness's region may have to receive all backlogs.
 	minBytes := uint64(MinBudgetBytes)
 	for _, other := range l.region.otherRegions {
-		coveredBytes := other.getAverageBudgetBytes()
+		coveredBytes := other.getRates(unit).getAverageBudgetBytes()
 		if l.hasLateBatch(now) {
-			coveredBytes = l.getMeasuredBudgetBytes(&other.account, now)
+			coveredBytes = l.getMeasuredBudgetBytes(&other.account, unit, now)
 		}
-		minBytes = subtractSaturating(minBytes, subtractSaturating(other.load.ExposedBytes, coveredBytes))
+		exposedBytes := l.region.countExposedBytes(&other.account, unit)
+		minBytes = subtractSaturating(minBytes, subtractSaturating(exposedBytes, coveredBytes))
 	}
 	return minBytes
 }
 
 // getMeasuredBudgetBytes returns BudgetTime of the rate of a that the link's state justifies.
-func (l *Link) getMeasuredBudgetBytes(a *account, now time.Duration) uint64 {
-	switch {
+func (l *Link) getMeasuredBudgetBytes(a *account, unit rateUnit, now time.Duration) uint64 {
+	switch measured := a.getRates(unit); {
 	case l.isSaturated(): // The rate is the bandwidth, which large writes do not move.
-		return a.getAverageBudgetBytes()
+		return measured.getAverageBudgetBytes()
 	case l.hasLateBatch(now):
-		return a.getLateBudgetBytes()
+		return measured.getLateBudgetBytes()
 	case a == &l.account:
 		// A link's part of the load varies more than the sum, which the region's budget bounds.
 		// It therefore has no reserve, and its headroom is added to its budget.
-		budgetBytes := uint64(max(a.bytesPerSecond, a.loadBytesPerSecond) * BudgetTime.Seconds())
+		budgetBytes := uint64(max(measured.bytesPerSecond, measured.loadBytesPerSecond) * BudgetTime.Seconds())
 		return budgetBytes + budgetBytes/8
+	default:
+		return measured.getLoadBudgetBytes()
 	}
-	return a.getLoadBudgetBytes()
 }
 
 // getIndependentBytes returns the backlog that the link may hold although its region's budget is
@@ -221,7 +232,10 @@ func (l *Link) getIndependentBytes() uint64 {
 		return 0
 	}
 	unusedMinBytes := subtractSaturating(MinBudgetBytes, l.region.load.ExposedBytes)
-	return l.getLateBudgetBytes() + min(unusedMinBytes, MinWindowBytes)
+	lateBytes := l.getLogLimitBytes(&l.account, func(unit rateUnit) uint64 {
+		return l.getRates(unit).getLateBudgetBytes()
+	})
+	return lateBytes + min(unusedMinBytes, MinWindowBytes)
 }
 
 // DetectStall suspends the minimum budget if a batch had waited StallTimeout at contactTime, when

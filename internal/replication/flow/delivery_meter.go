@@ -53,9 +53,12 @@ func (m *deliveryMeter) isProbeObsolete(lag, now time.Duration) bool {
 }
 
 // recordConfirmation takes the batches of one link that a reply has confirmed, which follow startBytes.
-func (m *deliveryMeter) recordConfirmation(batches []batch, startBytes uint64, roundTrip time.Duration) {
+func (m *deliveryMeter) recordConfirmation(batches []batch, startBytes uint64, unit rateUnit, roundTrip time.Duration) {
 	for _, confirmed := range batches {
 		byteCount := confirmed.endBytes - startBytes
+		if unit == unitWire {
+			byteCount = subtractSaturating(byteCount, confirmed.savedBytes)
+		}
 		startBytes = confirmed.endBytes
 		m.confirmedBytes += byteCount
 		// A part of an earlier batch may have arrived before the probe.

@@ -8,9 +8,9 @@ package flow
 // waits without a sequence for up to 100 ms, so that small writes of its connection can overtake
 // it.
 //
-// A write counts with its whole size until it is confirmed, and a link's rate is measured after
-// compression. While a link's unconfirmed log is at its limit, further writes wait without a
-// sequence, so that a new owner has little to deliver.
+// A link's rate is measured after compression, and a write counts with its whole size until its
+// compressed size is known (compression.go). While a link's unconfirmed log is at its limit, further
+// writes wait without a sequence, so that a new owner has little to deliver.
 //
 // Constant: value
 //   - Budget: What the link delivers in 260 ms, at no more than its mean rate of about 4 s.

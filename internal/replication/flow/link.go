@@ -25,8 +25,8 @@ type Link struct {
 	progressTime time.Duration
 	// confirmedSendTime is when the last confirmed batch was sent.
 	confirmedSendTime time.Duration
-	// progressRegionBytes is Region.deliveredBytes at progressTime.
-	progressRegionBytes uint64
+	// These are Region.deliveredBytes and Region.deliveredLogBytes at progressTime.
+	progressRegionBytes, progressRegionLogBytes uint64
 
 	// queueDelay is a moving average as of sampleTime, and measuredWindowBytes is a decaying maximum.
 	queueDelay          time.Duration
@@ -64,8 +64,10 @@ type batch struct {
 	sendTime, startTime time.Duration
 	// startBytes is confirmedBytes before the batch was sent, and endBytes is GetSentBytes after it.
 	startBytes, endBytes uint64
-	// startWireBytes and startRegionBytes are wireBytes and Region.deliveredBytes at startTime.
-	startWireBytes, startRegionBytes uint64
+	// These are wireBytes, Region.deliveredBytes and Region.deliveredLogBytes at startTime.
+	startWireBytes, startRegionBytes, startRegionLogBytes uint64
+	// savedBytes is the batch's part of inFlightSavedBytes.
+	savedBytes uint64
 }
 
 // NewLink returns an idle link, which shares its budget with no other until SetRegion.
@@ -143,8 +145,8 @@ func (l *Link) CanSend(path Path, now time.Duration) bool {
 }
 
 // ExceedsRegionShare reports whether a saturated link has more than fraction of its region's bytes
-// in flight. It permits most of the queue, which a link with its own bottleneck needs for its rate,
-// and the transport for automatic compression. A fraction of 0 is no limit.
+// in flight. It permits most of the queue, which a link with its own bottleneck needs for its rate.
+// A fraction of 0 is no limit.
 func (l *Link) ExceedsRegionShare(fraction float64) bool {
 	if fraction == 0 || !l.isSaturated() {
 		return false
@@ -160,7 +162,7 @@ func (l *Link) CanSendOverdue(path Path, now time.Duration) bool {
 	if !l.hasLateBatch(now) || l.isStarvedByFollower(now) {
 		budgetBytes = max(budgetBytes, MinBudgetBytes)
 	}
-	return l.CanSend(path, now) || l.GetInFlightBytes() < MinWindowBytes+budgetBytes
+	return l.CanSend(path, now) || l.GetInFlightBytes() < MinWindowBytes+budgetBytes+l.region.getCreditBytes(&l.account)
 }
 
 // RecordQueue notes whether log still waits after the sender has sent what the link takes.
@@ -214,7 +216,8 @@ func (l *Link) RecordBatch(byteCount uint64, now time.Duration) {
 	}
 	l.setInFlightBytes(l.inFlightBytes + byteCount)
 	l.batches = append(l.batches, batch{
-		sendTime: now, startTime: l.progressTime, startRegionBytes: l.progressRegionBytes,
+		sendTime: now, startTime: l.progressTime,
+		startRegionBytes: l.progressRegionBytes, startRegionLogBytes: l.progressRegionLogBytes,
 		startBytes: l.confirmedBytes, startWireBytes: l.wireBytes, endBytes: l.GetSentBytes(),
 	})
 	l.region.batches = append(l.region.batches, regionBatch{l, now})
@@ -222,6 +225,7 @@ func (l *Link) RecordBatch(byteCount uint64, now time.Duration) {
 
 func (l *Link) recordProgress(now time.Duration) {
 	l.progressTime, l.progressRegionBytes = now, l.region.deliveredBytes
+	l.progressRegionLogBytes = l.region.deliveredLogBytes
 }
 
 // RecordCompression precedes RecordConfirmation, and notes that compression has removed savedBytes
@@ -241,12 +245,15 @@ func (l *Link) RecordConfirmation(
 		return 0, false
 	}
 	oldest, newest := l.batches[0], l.batches[batchCount-1]
-	l.region.uplink.meter.recordConfirmation(l.batches[:batchCount], l.confirmedBytes, path.RoundTrip)
+	l.region.uplink.meter.recordConfirmation(l.batches[:batchCount], l.confirmedBytes, unitLog, path.RoundTrip)
+	l.region.uplink.wireMeter.recordConfirmation(l.batches[:batchCount], l.confirmedBytes, unitWire, path.RoundTrip)
+	l.removeSavedBytes(l.batches[:batchCount])
 	l.batches = l.batches[batchCount:]
 	inFlightBytes := l.GetSentBytes() - confirmedBytes
 	wireBytes := max(l.wireBytes, subtractSaturating(confirmedBytes, l.savedBytes))
-	deliveredBytes := wireBytes - l.wireBytes
+	deliveredBytes, deliveredLogBytes := wireBytes-l.wireBytes, confirmedBytes-l.confirmedBytes
 	l.region.deliveredBytes += deliveredBytes
+	l.region.deliveredLogBytes += deliveredLogBytes
 	l.confirmedBytes, l.wireBytes, l.confirmedSendTime = confirmedBytes, wireBytes, newest.sendTime
 	l.setInFlightBytes(inFlightBytes)
 	l.recordProgress(now)
@@ -257,6 +264,7 @@ func (l *Link) RecordConfirmation(
 	wireRate := float64(wireBytes-newest.startWireBytes) / duration.Seconds()
 	interval := now - l.sampleTime
 	l.addConfirmation(deliveredBytes, wireRate, path.RoundTrip, now)
+	l.logRates.addConfirmation(deliveredLogBytes, bytesPerSecond, path.RoundTrip, now)
 	l.updateWindow(bytesPerSecond, interval, max(now-newest.sendTime-path.RoundTrip, 0), path, now)
 	l.updateStarvedWindow(newest.endBytes-newest.startBytes, now-newest.sendTime, interval)
 	l.updateOvertakenTime(oldest.sendTime)
@@ -265,10 +273,14 @@ func (l *Link) RecordConfirmation(
 	}
 	regionRate := float64(l.region.deliveredBytes-newest.startRegionBytes) / duration.Seconds()
 	l.region.addConfirmation(deliveredBytes, regionRate, path.RoundTrip, now)
+	regionLogRate := float64(l.region.deliveredLogBytes-newest.startRegionLogBytes) / duration.Seconds()
+	l.region.logRates.addConfirmation(deliveredLogBytes, regionLogRate, path.RoundTrip, now)
 	if l.isLimitedByBudget() {
 		l.logBytesPerSecond = max(l.logBytesPerSecond, bytesPerSecond)
 		l.raiseRates(wireRate)
 		l.region.raiseRates(regionRate)
+		l.logRates.raiseRates(bytesPerSecond)
+		l.region.logRates.raiseRates(regionLogRate)
 	}
 	return now - oldest.sendTime, true
 }
@@ -280,11 +292,13 @@ func (l *Link) RecordIdleTime(path Path, now time.Duration) {
 	}
 	if l.region.inFlightBytes == 0 {
 		l.region.addRateSample(0, now)
+		l.region.logRates.addRateSample(0, now)
 	}
 }
 
 // ResetSession forgets the bytes in flight. The measurements and the shares remain.
 func (l *Link) ResetSession() {
+	l.removeSavedBytes(l.batches)
 	l.confirmedBytes, l.wireBytes, l.savedBytes, l.batches = 0, 0, 0, nil
 	l.setInFlightBytes(0)
 }
@@ -293,6 +307,7 @@ func (l *Link) ResetSession() {
 func (l *Link) addSample(bytesPerSecond, wireRate float64, path Path, now time.Duration) {
 	interval := now - l.sampleTime
 	l.addRateSample(wireRate, now)
+	l.logRates.addRateSample(bytesPerSecond, now)
 	l.updateWindow(bytesPerSecond, interval, 0, path, now)
 }
 

@@ -9,6 +9,8 @@ import (
 type Node struct {
 	regions   []*Region
 	guarantee Guarantee
+	// isCompressionCredited is the last argument of SetCompressionCredited.
+	isCompressionCredited bool
 }
 
 // GetRegion returns the region of that name, and creates it at its first use.
@@ -17,6 +19,7 @@ func (n *Node) GetRegion(name string) *Region {
 		return n.regions[index]
 	}
 	region := &Region{name: name, otherRegions: slices.Clone(n.regions), guarantee: n.guarantee}
+	region.isCompressionCredited = n.isCompressionCredited
 	for _, other := range n.regions {
 		other.otherRegions = append(other.otherRegions, region)
 	}
@@ -32,8 +35,10 @@ type Region struct {
 	otherRegions []*Region
 	links        []*Link
 	guarantee    Guarantee
-	// deliveredBytes is what all sessions have confirmed.
-	deliveredBytes uint64
+	// isCompressionCredited is that of the Node.
+	isCompressionCredited bool
+	// deliveredBytes is what all sessions have confirmed, and deliveredLogBytes is that before compression.
+	deliveredBytes, deliveredLogBytes uint64
 	// confirmedSendTime is the highest Link.confirmedSendTime.
 	confirmedSendTime time.Duration
 	// batches starts at the oldest batch in flight on any link. The timeout of a session bounds it.

@@ -36,7 +36,8 @@ type uplinkState struct {
 	isLocal bool
 	// duplicateBytes is the sum of the duplicates that the region's links have in flight.
 	duplicateBytes uint64
-	meter          deliveryMeter
+	// meter counts log bytes. wireMeter counts them after compression, and so holds for any data.
+	meter, wireMeter deliveryMeter
 }
 
 // duplicate is a part of the batch that follows the session's first startBytes.
@@ -47,6 +48,7 @@ func (n *Node) RecordTick(homeRegion string, now time.Duration) {
 	for _, region := range n.regions {
 		region.uplink.isLocal = region.name == homeRegion
 		region.uplink.meter.addMark(now)
+		region.uplink.wireMeter.addMark(now)
 	}
 }
 
@@ -57,6 +59,7 @@ func (l *Link) RecordDuplicate(byteCount uint64, lag, now time.Duration) {
 	uplink.duplicateBytes += byteCount
 	if uplink.meter.isProbeObsolete(lag, now) {
 		uplink.meter.startProbe(now)
+		uplink.wireMeter.startProbe(now)
 	}
 	uplink.meter.probe.sentBytes += byteCount
 }
@@ -120,8 +123,9 @@ func (l *Link) CanAcknowledgeBesideDuplicates(writeBytes uint64, isDuplicate boo
 
 // uplinkLoad is the sum over a set of remote regions.
 type uplinkLoad struct {
-	backlogBytes, exposedBytes uint64
-	bytesPerSecond             float64
+	backlogBytes, exposedBytes, exposedWireBytes, creditBytes uint64
+	// bytesPerSecond is the rate on the wire.
+	bytesPerSecond, logBytesPerSecond float64
 }
 
 func (r *Region) sumOtherRegions() (load uplinkLoad) {
@@ -129,29 +133,40 @@ func (r *Region) sumOtherRegions() (load uplinkLoad) {
 		if !other.uplink.isLocal {
 			load.backlogBytes += other.getBacklogBytes()
 			load.exposedBytes += other.load.ExposedBytes
+			load.exposedWireBytes += r.countExposedBytes(&other.account, unitWire)
+			load.creditBytes += r.getCreditBytes(&other.account)
 			load.bytesPerSecond += other.getSustainedRate()
+			load.logBytesPerSecond += other.logRates.getSustainedRate()
 		}
 	}
 	return load
 }
 
 // hasSpareTime reports whether the region's bytes in flight, addedBytes and the backlog of the
-// other regions leave in time through one bottleneck of the lowest promised rate.
+// other regions leave in time through one bottleneck of the lowest promised rate. It applies both
+// tests of compression.go.
 func (r *Region) hasSpareTime(addedBytes uint64, lag time.Duration) bool {
-	others := r.sumOtherRegions()
-	lowestRate := max((others.bytesPerSecond+r.getSustainedRate())/maxFallFactor, minPairRate)
-	if !r.guarantee.IsWithheld {
-		lowestRate = max(lowestRate, float64(r.guarantee.BytesPerSecond))
+	leavesInTime := func(byteCount uint64, loadRate float64) bool {
+		lowestRate := max(loadRate/maxFallFactor, minPairRate)
+		if !r.guarantee.IsWithheld {
+			lowestRate = max(lowestRate, float64(r.guarantee.BytesPerSecond))
+		}
+		return float64(byteCount) <= lowestRate*(spareTime-lag).Seconds()
 	}
+	others := r.sumOtherRegions()
 	totalBytes := others.backlogBytes + r.inFlightBytes + addedBytes
-	return float64(totalBytes) <= lowestRate*(spareTime-lag).Seconds()
+	wireBytes := subtractSaturating(totalBytes, others.creditBytes+r.getCreditBytes(&r.account))
+	wireRate := others.bytesPerSecond + r.getSustainedRate()
+	logRate := max(others.logBytesPerSecond+r.logRates.getSustainedRate(), wireRate)
+	return leavesInTime(wireBytes, wireRate) && leavesInTime(totalBytes, logRate)
 }
 
 // deliversAloneWithin reports whether the region delivers the node's exposed bytes and addedBytes
 // within duration. On a shared bottleneck, its measured rate is what the standby's bytes have left.
 func (r *Region) deliversAloneWithin(addedBytes uint64, duration, now time.Duration) bool {
-	neededBytes := max(r.getBacklogBytes(), r.sumOtherRegions().exposedBytes) + addedBytes
-	return float64(neededBytes) <= r.uplink.meter.getMinRate(now)*duration.Seconds()
+	backlogBytes := subtractSaturating(r.getBacklogBytes(), r.getCreditBytes(&r.account))
+	neededBytes := max(backlogBytes, r.sumOtherRegions().exposedWireBytes) + addedBytes
+	return float64(neededBytes) <= r.uplink.wireMeter.getMinRate(now)*duration.Seconds()
 }
 
 // missesDeadline reports whether the link's region will deliver its backlog too late, even with

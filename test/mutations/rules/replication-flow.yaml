@@ -25,8 +25,8 @@
   package: ./internal/replication/flow
   edits:
     - file: internal/replication/flow/budget.go
-      old: "return a.getLoadBudgetBytes()"
-      new: "return a.getAverageBudgetBytes()"
+      old: "return measured.getLoadBudgetBytes()"
+      new: "return measured.getAverageBudgetBytes()"
 - name: budget-without-reserve
   rule: The budget leaves time for resends
   package: ./internal/replication/flow
