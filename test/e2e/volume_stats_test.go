@@ -41,8 +41,9 @@ func TestVolumeStatsShowEachCauseOfDelay(t *testing.T) {
 	connection := c.dialExport(c.getURI("db-1"))
 	var writer sync.WaitGroup
 	writer.Go(func() {
+		data := buildRandomChunk(0)[:16*blockBytes] // Zeros would fit in the slow links.
 		for err := error(nil); err == nil; {
-			err = connection.WriteData(t.Context(), make([]byte, 16*blockBytes), 0)
+			err = connection.WriteData(t.Context(), data, 0)
 		}
 	})
 	defer writer.Wait()
