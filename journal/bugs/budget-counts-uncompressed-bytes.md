@@ -16,4 +16,6 @@ Rejected without being built:
 **Cost,** by arithmetic. While compression saves much, the bytes in flight exceed the budget, so writes wait for their confirmation, also those of light volumes.
 Beyond a ratio of about 9, the unconfirmed log stays at its minimum of 1.5 MiB for each round trip. A follower of the previous release reports no savings, so the bug remains on its links until it is upgraded.
 
-**Tests.** `TestLossWindowHoldsWhenWritesBecomeIncompressible` fails without the fix. `TestReceiverLearnsWhatCompressionSaved` covers the transport. Both original scripts lose no write.
+**Tests.** `TestLossWindowHoldsWhenWritesBecomeIncompressible` fails without the fix. `TestBothSidesLearnWhatCompressionSaved` covers the transport. Both original scripts lose no write.
+
+0.6.0 removes the cost: [a batch counts with its compressed size](../compression.md#the-budget) once that is known.
