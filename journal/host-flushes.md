@@ -45,6 +45,34 @@ A volume that has never been attached exclusively switches as before, without a 
 - A completion that submits the next flush would have recursed for the whole 500 ms. A write now permits 64 answers.
 - Mode switches inside the simulation's random takeovers reached an unrevoked host in only 17 of 3,000 seeds. An eighth of the seeds now have a host whose mode keeps changing. That helped only once a paused host also stopped reconnecting, since a reconnection returns the permission.
 
+## The gain
+
+0.5.0 and this change alone ran alternately, three times each. Each cell has the median and the range.
+
+`epochvol bench` on an otherwise idle 32-core virtual machine, with six nodes on tmpfs, no TLS, the local cluster's default round trips between regions, and nearly empty stores. The generator reaches the owners over loopback, where a round trip is cheapest. The runs lasted 3 to 6 s.
+
+| Load | Figure | 0.5.0 | With this change |
+|---|---|---|---|
+| One volume, commits at depth 1 | Commit p50, ms | 0.371 (0.369 to 0.379) | 0.321 (0.317 to 0.327) |
+| | Commits/s | 2,466 (2,344 to 2,504) | 2,860 (2,790 to 2,877) |
+| The mix on 4,000 volumes, closed loop | Commit p50, ms | 60 (59 to 61) | 44 (39 to 47) |
+| | Blocks/s | 201,000 (164,000 to 218,000) | 223,000 (210,000 to 248,000) |
+| | Server CPU for a block, µs | 81 (75 to 98) | 73 (70 to 79) |
+| The mix at 100,000 blocks/s | Commit p50, ms | 2.0 (2.0 to 46) | 2.0 (1.9 to 2.2) |
+| | Commit p99, ms | 7.9 (7.6 to 4,162) | 7.6 (7.3 to 9.5) |
+
+The gains in latency at depth 1 and at saturation exceed the ranges. Those in throughput and CPU time overlap them, and **at 100,000 blocks/s there is none**: the flush took only 0.2 ms there. Attaching and releasing 4,000 volumes adds about 2 s to a run.
+
+`scripts/measure-commit-latency` puts a delay between `attach` and the cluster. The mean time of a 4 KiB write and its flush through fio's NBD engine, in ms, on four cores of a busy machine with the stores on ext4, for 2 s each:
+
+| Added round trip | 0.5.0 | With this change |
+|---|---|---|
+| None | 2.5 (2.3 to 2.6) | 1.8 (1.5 to 1.9) |
+| 1 ms | 4.8 (4.4 to 5.3) | 3.0 (2.8 to 3.3) |
+| 5 ms | 13.1 (12.9 to 14.0) | 7.2 (7.0 to 7.4) |
+
+The first measurement with pgbench showed no gain at all. That machine's loop devices were in `write through` mode, so ext4 sent no flush to either release. The script now refuses such a device.
+
 ## Rejected ways to shorten a commit
 
 Prototypes on 0.5.0 measured these, on eight cores of a shared virtual machine with the database mix. Latencies are commit p50 / p99.
