@@ -56,14 +56,20 @@ It runs the real codec in `compression_test.go`. The data shrinks to a seventh, 
 - The first version scheduled a send from `hasBudgetFor`, which also runs while the senders are iterated. The sender's flag stayed set, and its link never sent again. The side effect moved to the acknowledgement's own loop.
 
 ## Result
-The same databases on a volume of a local cluster with six nodes, through `attach`, nbdfuse and ext4. Each is one run of 20 to 40 s on four busy cores. The sizes are the increase of every node's `epochvol_wan_sent_bytes_total`, with headers, replies and leases, for each byte of the written blocks.
+The same databases on a volume of a local cluster with six nodes, through `attach`, nbdfuse and ext4. Each is one run of 15 to 40 s on four shared cores. The sizes are the increase of every node's `epochvol_wan_sent_bytes_total`, with headers, replies and leases, for each byte of the written blocks.
 
 | Load, transactions/s | WAN bytes a byte | Target |
 |---|---|---|
 | pgbench, 347 | 0.13 | 0.2 |
 | pgbench, 20 | **0.28** | 0.2 |
-| Text, 595 | **0.35** | 0.25 |
+| Text, 1,002 | 0.22 | 0.25 |
+| Text, 595: all that the cores gave beside other tests | **0.35** | 0.25 |
 | sysbench, 100 | 0.53, or 0.60 with the trace's rounding to blocks | 0.7 |
+
+The targets are met at the higher rates, and missed at the lower ones, where a batch holds fewer rewrites. The slow pgbench also ran in the 30 s after a checkpoint, when its log is mostly whole pages, and its headers and leases came to 0.09 of its bytes before compression. Two further approaches do not close that gap:
+
+- zstd lowers the traces' sizes by 15% for that pgbench and by 9% for the text, which would give about 0.25 and 0.32.
+- A batch interval of 25 ms, which a node with several busy groups already has, lowered the text at 998 transactions/s from 0.22 to 0.18. The slow pgbench's trace gains only 4%. A single volume keeps 10 ms, since the interval adds to its lag and uses its budget.
 
 The database mix on 4,000 volumes: six nodes with TLS on tmpfs, on an otherwise idle 32-core virtual machine, in three alternating runs of 5 s. Each cell is the median and the range. `off` is the same commit with `replication.compression: off`.
 
