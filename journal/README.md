@@ -14,6 +14,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [A budget from the sustained load](load-budget.md)
 - [The loss window through a crash or a move](loss-window-worst-cases.md)
 - [When the second region gets a tail](tail-duplicates.md)
+- [Duplicates on a shared uplink](shared-uplink.md)
 - [Guaranteed bandwidth](guaranteed-bandwidth.md)
 - [Measuring a young or intermittent load](young-load.md)
 - [Small writes beside a volume's bulk writes](overtaking.md)

@@ -44,5 +44,5 @@ On real processes, the independent test's load lost nothing with only the home r
 ## Not covered
 - If both followers are in one region, the second still waits while the first reports its fetch. A duplicate on their common link cannot help, but it could if only the first node's path were slow.
 - A follower of 77829a80 reports nothing, so the other region gets its tails after 0.3 s. It also gives a duplicate full priority, as it always did.
-- [One uplink](bugs/shared-uplink-duplicates-tail.md) can still exceed the window.
+- [One uplink](bugs/shared-uplink-duplicates-tail.md) can still exceed the window, [if the owner stops](shared-uplink.md#what-remains).
 - Neither the simulation nor the local cluster has TCP's slow start, which can make a timely standby look late.

@@ -44,7 +44,8 @@ package replication
 // write, reuses the blocks of incomplete batches, and finishes its copy even if the next epoch
 // begins. The new owner then sends only what that follower still lacks. Writes whose replies the
 // old owner held back are copied 2.5 to 4 s later, so that they do not delay acknowledged ones. The
-// owner tells its mirror where they begin, and also stores that for its own restart.
+// owner tells its mirror where they begin, and also stores that for its own restart. A new owner
+// sends those writes only once no region is fetching acknowledged ones in time.
 
 // # Seals
 //

@@ -21,11 +21,11 @@ func (o *owner) findFirstHeldSequence(now time.Duration, isWaiting func(*logEntr
 	switch inherited := o.inheritedLog.firstUnanswered; {
 	case o.confirmed < o.fork && inherited != 0 && inherited <= o.fork:
 		return max(inherited, o.confirmed+1) // This owner may fail too, before it has delivered the inherited log.
-	case next > o.appended || next <= o.confirmed:
+	case max(next, o.confirmed+1) > o.appended:
 		return 0
 	case isWaiting(o.getEntry(next)):
-		return next
-	case o.countBytesBetween(next-1, o.appended) <= flow.MinWindowBytes:
+		return max(next, o.confirmed+1) // A confirmed write can wait for the slower follower.
+	case next <= o.confirmed, o.countBytesBetween(next-1, o.appended) <= flow.MinWindowBytes:
 		return 0
 	}
 	// The mirror and the store receive a burst before the owner has tried to answer it.
@@ -117,8 +117,8 @@ func (e *Engine) applyHeldReplies(l *link, list *wire.TailList) {
 }
 
 // mustYieldToTailFetch reports whether the stream's next record is inherited, while a node of the follower's
-// region is still fetching answered records. A stream that duplicates another also yields to the other groups' streams,
-// and to its recipient's fetch while that is timely, since both links can share a bottleneck.
+// region is still fetching answered records. A stream that duplicates another also yields to the other groups' streams.
+// All links can share a bottleneck, so a duplicate or an unanswered record also yields to another region's timely fetch.
 func (s *stream) mustYieldToTailFetch(now time.Duration) bool {
 	o := s.owner
 	if s.position >= o.fork || now-o.inheritedLog.epochStartTime >= LossWindow {
@@ -126,7 +126,10 @@ func (s *stream) mustYieldToTailFetch(now time.Duration) bool {
 	}
 	recipient := o.findInheritedLogRecipient(now)
 	isDuplicate := recipient != nil && recipient != s && recipient.peer.record.GetRegion() != s.peer.record.GetRegion()
-	if isDuplicate && o.isTailFetchTimely(recipient, now) {
+	if isDuplicate && o.isTailFetchTimely(recipient.peer.record.GetRegion(), now) {
+		return true
+	}
+	if isUnanswered := s.position >= o.getUrgentEnd(); isUnanswered && o.isAnyTailFetchTimely(now) {
 		return true
 	}
 	for _, p := range o.engine.peerList {

@@ -18,8 +18,9 @@ const (
 	tailSampleErrorBytes = 64 << 10
 	// A region's measurement ends once it has sent no report for tailProgressLifetime.
 	tailProgressLifetime = time.Second
-	// A new owner requires inheritedLogMargin, since its stream to the witness repeats what the recipient has fetched.
-	inheritedLogMargin = 500 * time.Millisecond
+	// A new owner requires a margin, since its stream to the witness repeats what the recipient has fetched.
+	// The estimate's error shrinks with the remaining time, which is divided by inheritedLogMarginDivisor.
+	inheritedLogMarginDivisor = 7
 )
 
 // regionTailProgress is what the followers of one region have reported of their primary tails.
@@ -90,9 +91,23 @@ func (p *regionTailProgress) missesDeadline(deadline time.Duration) bool {
 	return bytesPerSecond*(deadline-p.reportTime).Seconds() < float64(p.remainingBytes)
 }
 
-// isTailFetchTimely reports whether the region of recipient is fetching tails, and will have them within the group's loss window.
-func (o *owner) isTailFetchTimely(recipient *stream, now time.Duration) bool {
-	progress := o.engine.tailProgress[recipient.peer.record.GetRegion()]
-	return progress != nil && progress.startTime != 0 && progress.remainingBytes > 0 && now-progress.reportTime < tailReplyTimeout &&
-		!progress.missesDeadline(now-o.getLag(now)+LossWindow-inheritedLogMargin)
+// isAnyTailFetchTimely is isTailFetchTimely for any region.
+func (o *owner) isAnyTailFetchTimely(now time.Duration) bool {
+	for region := range o.engine.tailProgress {
+		if o.isTailFetchTimely(region, now) {
+			return true
+		}
+	}
+	return false
+}
+
+// isTailFetchTimely reports whether region is fetching tails, and will have them within the group's loss window.
+func (o *owner) isTailFetchTimely(region string, now time.Duration) bool {
+	progress := o.engine.tailProgress[region]
+	if progress == nil || progress.startTime == 0 || progress.remainingBytes <= 0 {
+		return false
+	}
+	remainingTime := LossWindow - o.getLag(now)
+	return now-progress.reportTime < tailReplyTimeout &&
+		!progress.missesDeadline(now+remainingTime-remainingTime/inheritedLogMarginDivisor)
 }

@@ -1,6 +1,6 @@
 # Unconfirmed writes cross a shared uplink twice
 
-**Partly fixed.** **Found by** the simulation, during [the fix of a withheld tail](../tail-duplicates.md). It was not tried on real processes, since the local cluster limits each link separately.
+**Fixed for a running owner,** and [partly for one that stops](../shared-uplink.md#what-remains). **Found by** the simulation, during [the fix of a withheld tail](../tail-duplicates.md). A shaping proxy later showed it on real processes, which lost writes that were 5.2 s old.
 
 **Symptom.** The links to both other regions have one queue, which falls to 1/16 of the load. Writes then stay in one region for up to 9 s. The first report blamed the owner's failure, but bursts suffice without one.
 
@@ -8,7 +8,7 @@
 |---|---|
 | A new owner sent its inherited log to the witness once the lag exceeded `witnessLag`. That put 1.7 MB ahead of a standby that had fetched half of the tail | Fixed. That stream waits while the standby's reports of progress meet the deadline (`isTailFetchTimely`) |
 | A paused owner's last packet for the standby queued behind other sessions, so the log looked idle, and the seal discarded it 15 ms before its arrival. Its fetch then queued behind the log for the witness, whose session the seal left open | Fixed. A follower that is fetching a primary tail waits for a log that has been idle for up to 1.25 s, within the same `maxSealDelay`. Each seal closes a silent owner's session |
-| A live owner's hedge queues up to a whole budget for the witness within 0.5 s of the fall. In one trace, the queue was 6.4 s long. Any answered write that is sent or fetched later waits behind it | **Open** |
+| A live owner's hedge queues up to a whole budget for the witness within 0.5 s of the fall. In one trace, the queue was 6.4 s long. Any answered write that is sent or fetched later waits behind it | Fixed by [a limit for duplicates](../shared-uplink.md) |
 
 The worst lag of one seed, in seconds, with the fault at the fall and 0.5 s later:
 
@@ -34,8 +34,6 @@ The first fix costs slack on separate links. With twelve volumes, a restart and 
 
 **Failed attempt.** A longer wait on every follower kept the witness's session open for longer, and failed another seed.
 
-**Left to try.** A hedge could start with a small window, and grow only while the standby's rate does not fall. At the hedge, the owner cannot tell a shared bottleneck from a standby's dead link, and in that case the witness needs the whole window at once. No such hedge was built.
-
 **Cost.** A new owner serves once a follower has the fork. If the standby is slow but timely, a faster witness no longer shortens that wait. A paused owner's takeover waits for `maxSealDelay` in more cases.
 
-**Tests.** `TestLossWindowHoldsThroughARestartOnASharedUplink` measured 6.1 s without the first fix. `TestTimelyStandbyKeepsASharedUplinkThroughEachInterruption` fails without the second, with `-all-interruptions`. `TestLossWindowHoldsThroughBurstsOnASharedUplink` is an expected failure.
+**Tests.** `TestLossWindowHoldsThroughARestartOnASharedUplink` measured 6.1 s without the first fix. `TestTimelyStandbyKeepsASharedUplinkThroughEachInterruption` fails without the second, with `-all-interruptions`. `TestLossWindowHoldsThroughBurstsOnASharedUplink` measured 7.7 to 10 s without the limit. `TestLossWindowHoldsIfTheOwnerStopsOnASharedUplink` is an expected failure.

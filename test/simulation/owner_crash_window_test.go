@@ -253,6 +253,8 @@ func TestLossWindowHoldsThroughEachInterruptionOfTheOwner(t *testing.T) {
 		for name, interruptOwner := range ownerInterruptions {
 			for _, delay := range interruptionDelays {
 				isWorstCase := delay == load.worstDelay && (load.volumeCount <= 4 || name == "power loss" || name == "pause")
+				// The restart follows a confirmed write whose reply waits, so the later writes have no reply either.
+				isWorstCase = isWorstCase || loadName == "burst beside a steady volume" && name == "restart" && delay > time.Second
 				if !isWorstCase && !*runsAllInterruptions {
 					continue
 				}

@@ -2,8 +2,11 @@ package simulation
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // uplinkModels give the links from east one bottleneck.
@@ -48,4 +51,62 @@ func TestLossWindowHoldsOnASharedUplinkThroughAStallOfTheStandby(t *testing.T) {
 		c.scheduleEvent(stallTime, func() { uplink.weights[north] = 1 })
 		c.requireLagWithinLossWindow(t, connections)
 	})
+}
+
+// interruptOnFairUplink returns the connections of a load whose owner is interrupted after delay.
+func (c *scenario) interruptOnFairUplink(loadName, name string, delay time.Duration) []*connection {
+	load := slowLinkLoads[loadName]
+	connections := load.prepareVolumes(c)
+	c.network.fairUplink = newFairUplink(1)
+	load.start(c, connections)
+	c.scheduleEvent(delay, func() { ownerInterruptions[name](c) })
+	return connections
+}
+
+// The new owner's streams would take half of the uplink from the standby's fetch.
+func TestLossWindowHoldsThroughARestartOnAFairUplink(t *testing.T) {
+	t.Parallel()
+	for _, loadName := range []string{"bursts beside a busy volume", "forty volumes"} {
+		t.Run(loadName, func(t *testing.T) {
+			runScenario(t, 2, time.Minute, func(c *scenario) {
+				c.requireLagWithinLossWindow(t, c.interruptOnFairUplink(loadName, "restart", 500*time.Millisecond))
+			})
+		})
+	}
+}
+
+// After a pause, the mirror takes the standby for late, and the witness fetches what the owner's kernel
+// is still sending. After SIGTERM, a drain ends early, because a link is silent behind the other's queue.
+func TestLossWindowHoldsIfTheOwnerStopsOnASharedUplink(t *testing.T) {
+	t.Parallel()
+	var worstLag time.Duration
+	var mutex sync.Mutex
+	t.Cleanup(func() {
+		var err error
+		if worstLag > lossWindow {
+			err = fmt.Errorf("a write was in one region for %s, expected at most %s", worstLag, lossWindow)
+		}
+		knownissue.ExpectFailure(t, "A write can exceed the loss window if its owner stops behind a slow shared uplink",
+			err, `a write was in one region for ([5-9]|10)\.`)
+	})
+	const delay = 500 * time.Millisecond
+	for name, interruptOwner := range map[string]func(*scenario) []*connection{
+		"pause": func(c *scenario) []*connection { return c.interruptOnFairUplink("forty volumes", "pause", delay) },
+		"termination": func(c *scenario) []*connection {
+			return c.interruptOnSharedUplink(slowLinkLoads["four volumes on two links"], "termination", delay)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 2, time.Minute, func(c *scenario) {
+				connections := interruptOwner(c)
+				c.markRegionImpaired(east, 3*lossWindow) // This test reports the lag itself.
+				lag := c.measureWorstLag(connections, 2*lossWindow)
+				t.Logf("worstLag=%s", lag)
+				mutex.Lock()
+				defer mutex.Unlock()
+				worstLag = max(worstLag, lag)
+				c.network.wanBytesPerSecond = 0
+			})
+		})
+	}
 }

@@ -37,6 +37,18 @@ package flow
 //
 // A varying delay in the network that all followers of a region share counts as a queue.
 
+// # Duplicates
+//
+// The links to all other regions may share one bottleneck. While the standby receives a group's
+// log, the witness gets that log too only in these cases (uplink.go):
+//
+//   - The node's backlog, with the duplicates, leaves within 3.5 s at the lowest promised rate.
+//   - It is a probe of 128 KiB, or of 1/32 of the backlog if that is more.
+//   - The witness's region alone delivers the exposed writes within 4.16 s at its measured rate.
+//   - The standby's region will miss the loss window at the sum of both measured rates.
+//
+// Beside duplicates, an early reply needs the first case, or a region that needs at most 1 s.
+
 // # Guaranteed bandwidth
 //
 //   - A node's share: The value divided by the number of nodes in its region, including those that

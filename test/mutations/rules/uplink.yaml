@@ -35,3 +35,17 @@
     - file: internal/replication/flow/uplink.go
       old: " || standby.missesDeadline(r, lag, now)"
       new: ""
+- name: unanswered-log-delays-another-regions-fetch
+  rule: A new owner's unanswered records wait for the timely tail fetch of any region
+  test: TestLossWindowHoldsThroughARestartOnAFairUplink
+  edits:
+    - file: internal/replication/held_replies.go
+      old: "isUnanswered && o.isAnyTailFetchTimely(now)"
+      new: "false && isUnanswered && o.isAnyTailFetchTimely(now)"
+- name: waiting-confirmed-write-hides-held-replies
+  rule: The writes behind a confirmed one whose reply waits are reported as held
+  test: TestLossWindowHoldsThroughEachInterruptionOfTheOwner
+  edits:
+    - file: internal/replication/held_replies.go
+      old: "case max(next, o.confirmed+1) > o.appended:"
+      new: "case next > o.appended || next <= o.confirmed:"
