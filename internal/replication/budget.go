@@ -23,8 +23,6 @@ func (o *owner) isWithinLossWindow(sequence store.Sequence, now time.Duration) b
 		return false
 	case sequence > o.confirmed && (o.engine.isShuttingDown || isLargeRecord(&o.getEntry(sequence).record)):
 		return false
-	case sequence > max(o.confirmed, o.reserved) && o.engine.isTailFixed():
-		return false
 	case o.exceedsMovedLog(sequence, 0, now):
 		return false
 	case sequence > o.confirmed && (o.standby.overtakesStarvedWrite(sequence) || o.witness.overtakesStarvedWrite(sequence)):

@@ -13,7 +13,7 @@ import (
 // another region is receiving too. A second remote copy is regular load, which has its own budget.
 func (s *stream) isDuplicate(now time.Duration) bool {
 	o, standby := s.owner, s.owner.standby
-	if true || s != o.witness || s.isFullWitness() || !standby.isReceiving(now) { // The prototype replaces this rule.
+	if s != o.witness || s.isFullWitness() || !standby.isReceiving(now) {
 		return false
 	}
 	// mustYieldToTailFetch decides until a new owner has the standby's first confirmation.

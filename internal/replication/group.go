@@ -16,8 +16,6 @@ import (
 
 // group is a node's replica of one group, in any role.
 type group struct {
-	detachedRecords map[store.Sequence]*store.Record
-
 	engine *Engine
 	id     store.GroupID
 	// metadata.Record is nil if the group remains only to deliver its seals.

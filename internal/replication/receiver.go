@@ -286,8 +286,6 @@ func (g *group) receiveRecord(record *store.Record) {
 	}
 	switch {
 	case record.Sequence <= end: // Sent again after a restart of the stream.
-	case record.Sequence > end+1 && g.membership.GetLoadRole() == wire.Role_ROLE_WITNESS:
-		g.keepDetachedRecord(record)
 	case record.Sequence > end+1:
 		g.stopStream()
 	case g.mirror != nil:
@@ -296,7 +294,6 @@ func (g *group) receiveRecord(record *store.Record) {
 		g.stopStream()
 	default:
 		g.appendRecord(record)
-		g.joinDetachedRecords()
 	}
 	g.scheduleConfirmation()
 }

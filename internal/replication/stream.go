@@ -35,7 +35,6 @@ type stream struct {
 	fragmentBytes int
 	sentHorizon   store.Sequence
 	gate          replyGate
-	reversed      reversedTail
 	// skipTime is when skipConfirmedLog last advanced position.
 	skipTime time.Duration
 	// partialBytes is the stream's part of sender.partialBytes, for the record partialSequence.
@@ -258,7 +257,6 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 		if s.position < o.logStart || s.mustSkipConfirmedLog(now) {
 			s.position = horizon
 		}
-		s.fixTail()
 		s.isStarted, s.sentHorizon, s.sentRecord = true, 0, o.group.metadata.Record
 		s.sentCopies, s.isStandbySentAsComplete = s.listOtherCopies(now), false
 		appendCommand(&wire.StreamCommand{CompleteCopies: s.sentCopies, IsStandbyComplete: s.takeStandbyChange(), Start: &wire.StreamStart{
@@ -299,7 +297,7 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 		s.sentHorizon = horizon
 	}
 	for s.position < limit && b.weight < endWeight && !s.mustAwaitLargeRecords() {
-		record := &o.getEntry(s.getNextSequence()).record
+		record := &o.getEntry(s.position + 1).record
 		fragment, data := wire.Fragment{}, record.Data[s.fragmentBytes:]
 		if s.fragmentBytes == 0 {
 			fragment = createFirstFragment(record)

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -86,8 +85,7 @@ func (s *simulation) isBufferedRemotely(o *operation) bool {
 	return slices.ContainsFunc(s.nodes, func(n *node) bool {
 		return n.region != o.connection.instance.node.region && n.instance != nil &&
 			n.instance.getReplica(e.group).Record.GetEpoch() >= e.number &&
-			(uint64(n.instance.engine.GetTailEnd(e.group.id)) >= o.sequence ||
-				n.instance.engine.HasDetachedRecord(e.group.id, store.Sequence(o.sequence)))
+			uint64(n.instance.engine.GetTailEnd(e.group.id)) >= o.sequence
 	})
 }
 
