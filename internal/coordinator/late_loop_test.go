@@ -157,10 +157,14 @@ func TestSlowVisitDelaysAStatusOnlyAfterACommand(t *testing.T) {
 	m.createVolumes("east", make([]placement.Load, volumeCount))
 	m.runFor(5 * time.Second)
 	m.getStatus()
-	m.runFor(m.coordinator.GetMaxStatusAge())
+	m.runFor(4 * time.Second)
 	m.slowDownSlices(10 * time.Millisecond) // A visit takes 1.2 s.
 	startTime := m.now
-	if status := m.getStatus(); m.now-startTime > 500*time.Millisecond || status.VolumeCount != volumeCount {
+	status := m.getStatus()
+	if !slices.Contains(status.Warnings, "the counts of volumes are 4s old, since the controller is busy") {
+		t.Errorf("the warnings are %q, expected the age of the counts", status.Warnings)
+	}
+	if m.now-startTime > 500*time.Millisecond || status.VolumeCount != volumeCount {
 		t.Errorf("the status took %s and has %d volumes, expected 0.5 s and %d", m.now-startTime, status.VolumeCount, volumeCount)
 	}
 	m.coordinator.Slicer.YieldsAlways = false

@@ -1,6 +1,7 @@
 package commands
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/coordinator/clusterstate"
@@ -13,8 +14,9 @@ import (
 const (
 	// If a visit takes longer than maxVisitWait, its callers get the previous totals, provided that no
 	// command has outdated them and their age is below maxTotalsAgeFactor times GetMaxStatusAge.
+	// That is a minute for 100,000 groups: a visit yields to the recoveries, however long they take.
 	maxVisitWait       = 400 * time.Millisecond
-	maxTotalsAgeFactor = 4
+	maxTotalsAgeFactor = 24
 	// visitStepGroupCount is the number of groups between two calls of AwaitTurn.
 	visitStepGroupCount = 128
 )
@@ -60,6 +62,15 @@ func (c *Service) awaitTotals(task *eventloop.Task, callTime time.Duration) *gro
 		}
 	}
 	return t.last
+}
+
+// listAgeWarnings returns a warning if totals are so old that a visit must have been too slow to replace them.
+func (c *Service) listAgeWarnings(totals *groupTotals, now time.Duration) []string {
+	age := now - totals.startTime
+	if age < c.GetMaxStatusAge()+clusterstate.ReplyTimeout {
+		return nil
+	}
+	return []string{fmt.Sprintf("the counts of volumes are %s old, since the controller is busy", age.Round(time.Second))}
 }
 
 // visitGroups replaces the last totals. Each group counts with its state at the time of its own step.
