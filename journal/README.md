@@ -84,6 +84,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 ## Control plane and operations
 
 - [One event loop, and a controller that calls the nodes](control-plane.md)
+- [Recovery comes first, and a late controller blames no node](recovery-first.md)
 - [The embedded quorum member](quorum.md)
 - [Backups: layers of extents in an object store](backups.md)
 - [Rebuilding the quorum, and what the operational tests found](operations.md)
