@@ -25,6 +25,8 @@ Each row includes those above it. Seconds from the last contact until a volume i
 | A sliced summary, and no assignment for a silent node (80f2a31b); with continuous scrapes and a `status` each second | 14.3 | 25.5 | 37.0 | 0 | 0 |
 | The same, and the active controller is lost | | 24.4 | 33.0 | 0 | 0 |
 
+A run of the stress test that found the bug, which counts owners every 5 s or more, saw the last after 53 s.
+
 The third change has no run of its own without the scrapes. Before it, the controller spent up to 3 of 13 CPU seconds on calls to nodes, and afterwards 0.9 of 10: each poll of a lost node had encoded all its changed records, on two routes.
 
 **These runs miss 20 s, since the five cores are saturated.** A remaining node uses 0.8 cores, mostly for the ticks of owners that have lost a follower, and the controller's loop gets about half a core. Of its 10 s after the detection:
