@@ -76,7 +76,7 @@ Wrong guesses: that the hedge was the only duplicate, and that light groups had 
 ## With a fault of the owner
 A kill, a restart, a power loss, a pause or SIGTERM came 0, 0.5 or 2.5 s after the fall, with Queue and Equal, and one seed. With the rule alone, 12 of those 270 runs exceeded 5 s: four restarts, six pauses and two SIGTERMs.
 
-A new owner had two further duplicates. It sent unanswered records to one region while the other was still fetching answered ones. And its constant margin of 0.5 s made a timely fetch look late near its end, when a duplicate can no longer help. The margin is now a seventh of the remaining time. Together those ended the four failed restarts. They were not measured apart.
+A new owner had two further duplicates. It sent unanswered records to one region while the other was still fetching answered ones. And its constant margin of 0.5 s made a timely fetch look late near its end, when a duplicate can no longer help. The margin is now a seventh of the remaining time. Together those ended the four failed restarts. With the margin alone, 1 of 36 restarts with equal shares still took 6.4 s.
 
 `-all-interruptions` then had one new failure in its 636 cases: a false breach after a restart. While a confirmed write waited for the slower follower, the owner reported no held reply, so 60 unanswered records counted as answered. The report now begins behind the confirmed write.
 
@@ -107,4 +107,4 @@ The rule replaces the hedge's unconditional allowance. It deletes no rule of a c
 ## Real processes
 A proxy gave equal shares of 0.665 MB/s to all connections that left east, after a load of 10 MB/s. Twelve further volumes then began to write, and east was killed 5.3 s later. The cluster had one node in each region, on five shared cores.
 
-0.5.0 lost a write that was 5.24 s old. With the rule, the witness got one probe, the lag ended within 3.6 s, and nothing was lost.
+In three runs, 0.5.0 lost 1, 7 and 2 writes that were 5.2 s old. With the rule, three runs lost nothing. In the one that was sampled, the witness got one probe, and the lag ended within 3.6 s.

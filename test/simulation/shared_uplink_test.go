@@ -66,7 +66,7 @@ func (c *scenario) interruptOnFairUplink(loadName, name string, delay time.Durat
 // The new owner's streams would take half of the uplink from the standby's fetch.
 func TestLossWindowHoldsThroughARestartOnAFairUplink(t *testing.T) {
 	t.Parallel()
-	for _, loadName := range []string{"bursts beside a busy volume", "forty volumes"} {
+	for _, loadName := range []string{"burst beside a steady volume", "bursts beside a busy volume", "forty volumes"} {
 		t.Run(loadName, func(t *testing.T) {
 			runScenario(t, 2, time.Minute, func(c *scenario) {
 				c.requireLagWithinLossWindow(t, c.interruptOnFairUplink(loadName, "restart", 500*time.Millisecond))
