@@ -13,3 +13,11 @@ A model that did not write the change has compared each changed or deleted test 
 | `TestUpgradeAddsSecondRemoteCopyOnlyFromFreeSpace` | It waits 2 s for the full node's status | The same assertions. A controller can only use what a status has reported |
 | The refusals of earlier releases | The messages name releases | As strict |
 | The fixtures of formats 1 to 3 | One volume declines its second remote copy, and another gets it | Stricter |
+
+## Flushes that the host answers
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulation's holders | They watch the permission, and a paused one does not reconnect | As strict. Only the new mode switches pause a host, and each acknowledgement and record gets one more check |
+| The path "write acknowledged beside an unrevoked host" | It is rare in the random seeds, not required | New in this release. Two scenarios require it |
+| The mutation of `mayBeResent` in `nbd.yaml` | `if false` became `if mayBeResent && false` | The same mutation |

@@ -82,3 +82,15 @@ Prototypes on 0.5.0 measured these, on eight cores of a shared virtual machine w
 | Reply once two memories have the write, and commit every 20 ms | On ext4, 2.0 / 6.3 ms became 0.74 / 2.6. With syncs of 1 ms, 5.0 / 10.7 became 0.72 / 3.7. One volume carried 40% more. Disk bytes fell by 11%, and CPU time rose by 1% ± 2 | It breaks promise 8. Killing the owner and its mirror together lost acknowledged writes silently |
 | An own TLS record layer with vector AES | At most 14% of the CPU time, calculated from a profile: AES takes 9.7%, and copies and `crypto/tls` 7%. Go seals 2.5 to 3.3 GB/s, and OpenSSL 10.0 to 10.7 | It is cryptographic code of our own |
 | Compress once, and keep blocks compressed on disk | An upper bound, from writing 42% fewer bytes at no cost: CPU time −19% ± 3, network −35%, disk −40%. The codec takes back 4 to 10%. The calculated net gain is 3% of the CPU time for MariaDB, 27% for pgbench, and none under LUKS | Blocks would need lengths and size classes throughout the store. An overwrite can grow, so space must still be counted uncompressed, and none is gained |
+
+## An independent test
+
+A model that did not write the protocol tested it on real processes, on three shared cores. Twelve groups each had an attached volume and a direct writer of a second volume. Their hosts were running, idle, paused, resumed, killed, released, taken over, switched repeatedly, or of 0.5.0, and `attachment serve` was running, stopped or restarted. All switched to `sync` at once, and the home region was then cut off and killed.
+
+| Run | Result |
+|---|---|
+| Eight runs: no other fault; hosts that resume in the partition; and during the switch a killed node, a paused node, a restart of both nodes, a restart of all controllers, a drain, or an emptied standby | Every write that a synchronous flush covered survived. So did every acknowledged write beside a host that had not acknowledged the switch |
+| The same without the switch | 12 of 24 volumes lost such writes, so the test can fail |
+| `bench` and `check`, with nodes that never revoke the permission | `synchronous_durability` was violated, so the checker sees the flushes that the generator answers |
+
+The wait for a paused host also outlasted a switchover and a rebuild of the quorum. Neither `status` nor `volume show` names that wait as the cause of the slow writes. The generator had [three faults](bugs/bench-fences-a-volume-that-it-refuses.md).

@@ -11,6 +11,8 @@ package loadgen
 // It attaches each volume exclusively, as a host does, so its connections answer asynchronous
 // flushes with the same code as a host's. It has no local proxy, as the Go client has none. With
 // `--direct` or more than one connection it takes no attachment, and the owner answers every flush.
+// In either case it replaces the attachments of this host's killed run. If no controller answers its
+// release at the end, it prints a warning, and the volumes stay attached.
 
 // # Load
 //

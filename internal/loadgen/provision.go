@@ -60,19 +60,7 @@ func (r *Run) provisionVolumes(ctx context.Context) error {
 		r.recordEvent(history.Event{Volume: declaration})
 		r.recordOwnership(listing, requestTime, r.getTime())
 	}
-	// An attachment would disconnect the clients of another program's volume, so the check comes
-	// first, unless the volume already excludes them.
-	isHeld := func(v *volume) bool {
-		attachments := v.listing.GetAttachments()
-		return len(attachments) > 0 && !attachments[0].GetIsShared()
-	}
-	if err := r.attachVolumes(waitContext, isHeld); err != nil {
-		return err
-	}
-	if err := r.checkReusedVolumes(waitContext); err != nil {
-		return err
-	}
-	return r.attachVolumes(waitContext, func(*volume) bool { return true })
+	return r.claimVolumes(waitContext)
 }
 
 func (s *VolumeSet) getVolumeName(index int) string {

@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -43,7 +44,9 @@ func (r *Run) checkReusedVolumes(ctx context.Context) error {
 
 // readFirstContent decodes the first sector that is not zero, or returns ContentZero.
 func (v *volume) readFirstContent(ctx context.Context, listing *epochvolv1.Volume) (history.Content, error) {
-	options := nbd.DialOptions{UseBlockStatus: true, AttachmentID: v.getAttachmentID()}
+	// The holder's ID admits this reader without a change of the attachment, which may be a killed run's.
+	attachmentID := cmp.Or(v.getAttachmentID(), v.findHolder().GetId())
+	options := nbd.DialOptions{UseBlockStatus: true, AttachmentID: attachmentID}
 	connection, err := nbd.DialOwner(ctx, listing.GetUri(), listing.GetNode(), v.run.network.GetNBDClientTLSConfig, options)
 	if err != nil {
 		return 0, err

@@ -288,7 +288,11 @@ func (r *Run) Close() error {
 	r.stopLoad()
 	r.stopSupervisors()
 	r.stopWatchers()
-	err := errors.Join(r.closeHistory(), r.releaseVolumes())
+	// Like `attach`, a run succeeds although no controller answers its release.
+	if err := r.releaseVolumes(func(*volume) bool { return true }); err != nil {
+		r.printProgress("warning: %v", err)
+	}
+	err := r.closeHistory()
 	if !r.options.Keep {
 		err = errors.Join(err, r.deleteVolumes())
 	}
