@@ -79,6 +79,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Which waits on full nodes no design removes](full-node-limits.md)
 - [Whose writes a filling node refuses](growth-order.md)
 - [A commit with one round of syncs](frame-copy.md)
+- [Two commits in flight, with one sync each](overlapping-commits.md)
 - [Clones read through to their source inside the store](clones.md)
 
 ## Control plane and operations

@@ -85,4 +85,4 @@ Three rules keep the last row from growing:
 - The copies alternate between two slots. With one, a torn copy would destroy the only other copy of its predecessor.
 
 `frame_copy_test.go` tries every subset of a commit's blocks as a power loss, together with each damaged block of the earlier commits.
-Only `StartCommit` writes copies, so the simulation, which uses `CommitMutations`, does not cover them.
+Store format 5 has [larger copies, and overlapping commits](overlapping-commits.md).

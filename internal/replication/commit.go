@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
@@ -8,13 +9,18 @@ import (
 	"github.com/epochvol/epochvol/internal/store"
 )
 
-// commitState is the group commit. One commit runs at a time, and the next collects what arrives meanwhile.
+// commitState is the group commit. While a commit runs, the next collects what arrives meanwhile.
+// That one may start before the first ends (commit_overlap.go), but commits finish in order.
 type commitState struct {
-	isRunning          bool
-	startTime, endTime time.Duration
-	durablePosition    store.Position
-	startCount         uint64
-	rate               flow.ServiceRate
+	// running is oldest first, and isRunning means that it is not empty.
+	running   []*runningCommit
+	isRunning bool
+	// startTime is that of the oldest running commit, or else of the last one. lastStartTime is that of the newest.
+	startTime, lastStartTime, endTime time.Duration
+	overlap                           commitOverlap
+	durablePosition                   store.Position
+	startCount                        uint64
+	rate                              flow.ServiceRate
 	// startedLogBytes is the size of the log records in the commit that started last.
 	startedLogBytes int
 
@@ -35,6 +41,25 @@ type commitState struct {
 	pacer               commitPacer
 	// hasUnsavedPositions means that the identity has a peer's position that the store lacks.
 	hasUnsavedPositions bool
+}
+
+// runningCommit holds what waits for a commit that has started.
+type runningCommit struct {
+	startTime   time.Duration
+	totalBytes  uint64
+	mirrorBytes int
+	owners      []ownerCommit
+	receivers   []*receiver
+	callbacks   []func()
+	// reportedPosition is taken at the start, since the next commit can change how a position is reported.
+	reportedPosition store.Position
+	isDurable        bool
+}
+
+// ownerCommit is what a commit makes durable for one owner.
+type ownerCommit struct {
+	owner           *owner
+	end, replyLimit store.Sequence
 }
 
 // callWhenDurable calls callback once every mutation of the store so far is durable.
@@ -61,88 +86,137 @@ func (e *Engine) isDiskStalled(now time.Duration) bool {
 
 // resetForStart empties what waits, since the commit that starts at time now has taken it.
 func (c *commitState) resetForStart(now time.Duration) {
+	if !c.isRunning {
+		c.startTime = now
+	}
+	clear(c.owners)
 	*c = commitState{
-		isRunning: true, startTime: now, startCount: c.startCount + 1, durablePosition: c.durablePosition,
-		owners: make([]*owner, 0, len(c.owners)), follower: c.follower, pacer: c.pacer,
+		running: c.running, isRunning: true, startTime: c.startTime, lastStartTime: now, overlap: c.overlap,
+		startCount: c.startCount + 1, durablePosition: c.durablePosition,
+		owners: c.owners[:0], follower: c.follower, pacer: c.pacer,
 		takesDeferredWrite: c.hasDeferredWrite, rate: c.rate,
 	}
 }
 
-func (e *Engine) startCommit(now time.Duration) {
+// isCommitDue reports whether a commit starts at time now. If a delay prevents that, it schedules another attempt.
+func (e *Engine) isCommitDue(now time.Duration) bool {
 	c := &e.commit
-	if c.isRunning || len(c.owners)+len(c.receivers)+len(c.callbacks) == 0 {
+	switch {
+	case len(c.owners)+len(c.receivers)+len(c.callbacks) == 0:
+		return false
+	case c.isRunning:
+		return e.isOverlapDue(now)
+	case len(c.callbacks) > 0:
+		return true
+	case len(c.owners) == 0 && e.delayFollowerCommit(now):
+		return false
+	}
+	return !e.delayPacedCommit(now)
+}
+
+func (e *Engine) startCommit(now time.Duration) {
+	if !e.isCommitDue(now) {
 		return
 	}
-	if len(c.owners)+len(c.callbacks) == 0 && e.delayFollowerCommit(now) {
-		return
-	}
-	if len(c.callbacks) == 0 && e.delayPacedCommit(now) {
-		return
-	}
+	c := &e.commit
 	e.addPositionsToCommit()
-	for _, o := range c.owners {
-		o.saveReplyLimit(now)
+	started := &runningCommit{
+		startTime: now, totalBytes: uint64(c.pendingBytes + c.mirrorBytes + c.follower.pendingBytes),
+		mirrorBytes: c.mirrorBytes, owners: make([]ownerCommit, len(c.owners)), callbacks: c.callbacks,
 	}
-	totalBytes := uint64(c.pendingBytes + c.mirrorBytes + c.follower.pendingBytes)
-	c.follower.recordCommitStart(len(c.owners) > 0, now)
+	for index, o := range c.owners {
+		o.saveReplyLimit(now)
+		o.isAwaitingCommit, o.committing = false, o.appended
+		started.owners[index] = ownerCommit{o, o.committing, o.replyLimit.committing}
+		o.mirror.scheduleSend()
+		o.mirrorLearner.scheduleSend()
+	}
+	started.reportedPosition = e.getReportedPosition(e.store.GetPosition())
+	var deferredReceivers []*receiver
+	started.receivers, deferredReceivers = c.partitionReceivers()
+	c.follower.recordCommitStart(len(c.owners) > 0, len(deferredReceivers) > 0, now)
 	c.pacer.recordCommitStart()
-	owners, receivers, callbacks := c.owners, c.receivers, c.callbacks
-	mirrorBytes := c.mirrorBytes
 	for _, callback := range c.startCallbacks {
 		e.scheduler.PostCallback(callback)
 	}
 	c.resetForStart(now)
-	c.startedLogBytes = int(totalBytes)
-	for _, o := range owners {
-		o.isAwaitingCommit, o.committing = false, o.appended
-		o.mirror.scheduleSend()
-		o.mirrorLearner.scheduleSend()
-	}
-	for _, r := range receivers {
+	c.running, c.receivers, c.startedLogBytes = append(c.running, started), deferredReceivers, int(started.totalBytes)
+	for _, r := range started.receivers {
 		r.prepareReply()
 	}
-	e.commitMutations(func(position store.Position, err error) {
+	e.commitMutations(func(err error) {
 		if err != nil {
 			e.failStore(err)
 		}
 		if err != nil || e.isStopped {
 			return
 		}
-		c.isRunning, c.durablePosition = false, e.getReportedPosition(position)
-		c.endTime = e.getTime()
-		c.rate.RecordSample(totalBytes, c.endTime-now, c.endTime)
-		e.mirrors.noteCommit(mirrorBytes, c.endTime-now)
-		e.metrics.CommitDurations.addDuration(c.endTime - now)
-		for _, o := range owners {
-			o.finishCommit()
+		started.isDurable = true
+		for c.isRunning && c.running[0].isDurable {
+			e.finishOldestCommit()
 		}
-		for _, r := range receivers {
-			r.sendReply()
-		}
-		for _, callback := range callbacks {
-			callback()
-		}
-		e.startQueuedReads()
-		e.scheduleWork()
 	})
+}
+
+// partitionReceivers defers the receivers whose reply belongs to the running commit, since each has one reply.
+// The commit that follows the running one's end takes them, as it would without an overlap.
+func (c *commitState) partitionReceivers() (ready, deferred []*receiver) {
+	if !c.isRunning {
+		return c.receivers, nil
+	}
+	for _, r := range c.receivers {
+		if slices.Contains(c.running[0].receivers, r) {
+			deferred = append(deferred, r)
+		} else {
+			ready = append(ready, r)
+		}
+	}
+	return ready, deferred
+}
+
+func (e *Engine) finishOldestCommit() {
+	c := &e.commit
+	finished := c.running[0]
+	c.running = slices.Delete(c.running, 0, 1)
+	c.isRunning, c.endTime = len(c.running) > 0, e.getTime()
+	c.durablePosition = finished.reportedPosition
+	duration := c.endTime - finished.startTime
+	c.rate.RecordSample(finished.totalBytes, duration, c.endTime)
+	c.overlap.recordCommitEnd(duration)
+	e.mirrors.noteCommit(finished.mirrorBytes, duration)
+	e.metrics.CommitDurations.addDuration(duration)
+	for _, part := range finished.owners {
+		part.owner.finishCommit(part.end, part.replyLimit)
+	}
+	for _, r := range finished.receivers {
+		r.sendReply()
+	}
+	for _, callback := range finished.callbacks {
+		callback()
+	}
+	if c.isRunning {
+		c.startTime = c.running[0].startTime
+	}
+	e.startQueuedReads()
+	e.scheduleWork()
 }
 
 // commitMutations submits the commit from the loop if the store can, and otherwise uses a thread.
 // Either way it calls done under the rules of runDiskWork.
-func (e *Engine) commitMutations(done func(store.Position, error)) {
-	isStarted := e.store.StartCommit(func(position store.Position, err error) {
+func (e *Engine) commitMutations(done func(error)) {
+	isStarted := e.store.StartCommit(func(_ store.Position, err error) {
 		e.scheduler.PostUrgent(func() {
+			e.sampleLoopDelay()
 			if e.health.filesError == nil && e.options.Machine.ConfirmFiles() {
-				done(position, err)
+				done(err)
 				return
 			}
-			e.runDiskWork(func() {}, func() { done(position, err) })
+			e.runDiskWork(func() {}, func() { done(err) })
 		})
 	})
 	if isStarted {
 		return
 	}
-	var position store.Position
 	var err error
-	e.runDiskWork(func() { position, err = e.store.CommitMutations() }, func() { done(position, err) })
+	e.runDiskWork(func() { _, err = e.store.CommitMutations() }, func() { done(err) })
 }

@@ -91,7 +91,7 @@ func (p *commitPacer) advanceToTick(tickCount uint64) {
 // delayPacedCommit returns false if the commit is due, and otherwise schedules another attempt.
 func (e *Engine) delayPacedCommit(now time.Duration) bool {
 	c := &e.commit
-	delay := c.startTime + c.pacer.getInterval(c.pendingBytes, e.tickCount) - now
+	delay := c.lastStartTime + c.pacer.getInterval(c.pendingBytes, e.tickCount) - now
 	if delay <= 0 {
 		return false
 	}

@@ -187,6 +187,7 @@ func (e *Engine) applyAssignment(assignment *wire.Assignment, formatVersion uint
 	e.identity.QuorumTermId, e.identity.InactiveRegions = assignment.TermId, assignment.InactiveRegions
 	// A quorum whose records the node refuses does not know what the node's peers support.
 	e.identity.FormatVersion = max(e.identity.FormatVersion, formatVersion)
+	e.raiseStoreFormat()
 	e.saveIdentity()
 	e.callWhenDurable(func() {
 		if e.identity.QuorumId == assignment.QuorumId {

@@ -7,6 +7,10 @@ package replication
 // a group that has been in nearly every recent commit, such as that of a client which waits for
 // each reply.
 //
+// If commits take 1 ms or more, a second one starts halfway through the running one, whatever the
+// interval. Commits finish in order, so replies stay in order and a seal waits for both. A node whose
+// loop delays callbacks by more than 150 µs is near saturation, and runs one commit at a time.
+//
 // The mirror normally gets a write when its commit starts. A group with 12 unanswered writes sends
 // each at once, so that the round trip overlaps the running commit. While several groups write, a
 // commit holds 2 MiB of their writes. If commits run far below their peak rate, as on a machine

@@ -25,8 +25,9 @@ func (f *followerCommit) isDue(now time.Duration) bool {
 	return now >= f.deadline || f.hasSynchronousRecord || f.pendingBytes >= maxDelayedFollowerBytes
 }
 
-func (f *followerCommit) recordCommitStart(hasOwnerRecord bool, now time.Duration) {
-	f.pendingBytes, f.hasSynchronousRecord = 0, false
+// recordCommitStart keeps hasSynchronousRecord if a receiver's reply must wait for the next commit.
+func (f *followerCommit) recordCommitStart(hasOwnerRecord, defersReply bool, now time.Duration) {
+	f.pendingBytes, f.hasSynchronousRecord = 0, f.hasSynchronousRecord && defersReply
 	if hasOwnerRecord {
 		f.deadline = now + followerCommitDelay
 	}

@@ -15,9 +15,9 @@ func TestFollowerCommitWaitsOnlyAfterOwnerCommit(t *testing.T) {
 			t.Errorf("%s: isDue=%t, expected %t", description, actual, expected)
 		}
 	}
-	f.recordCommitStart(false, time.Second)
+	f.recordCommitStart(false, false, time.Second)
 	requireDue("without an owner's commit", time.Second, true)
-	f.recordCommitStart(true, time.Second)
+	f.recordCommitStart(true, false, time.Second)
 	requireDue("after an owner's commit", time.Second, false)
 	requireDue("after the delay", time.Second+followerCommitDelay, true)
 	f.pendingBytes = maxDelayedFollowerBytes
@@ -34,7 +34,7 @@ func TestSynchronousVolumeDoesNotWaitForOwnerCommit(t *testing.T) {
 			inbound: inboundStream{receiver: r, isFlowing: true},
 		}}
 		e.groups[1].setRecord(record)
-		e.commit.follower.recordCommitStart(true, time.Second)
+		e.commit.follower.recordCommitStart(true, false, time.Second)
 		r.applyFragment(&receivedFragment{group: 1, epoch: 1})
 		if isDue := e.commit.follower.isDue(time.Second); isDue != isSynchronous {
 			t.Errorf("isDue=%t with isSynchronous=%t", isDue, isSynchronous)

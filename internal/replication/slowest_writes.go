@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	"github.com/epochvol/epochvol/internal/store"
 )
 
 const (
@@ -81,10 +83,10 @@ func (s *slowestWrites) finishInterval(now time.Duration) {
 	*s = slowestWrites{totals: s.totals, endTime: now + slowestWritesInterval}
 }
 
-// recordCommitTimes is called when the commit of the records up to o.committing has finished.
-func (o *owner) recordCommitTimes() {
+// recordCommitTimes is called when the commit of the records up to end has finished.
+func (o *owner) recordCommitTimes(end store.Sequence) {
 	commit := &o.engine.commit
-	for sequence := o.durable + 1; sequence <= o.committing; sequence++ {
+	for sequence := o.durable + 1; sequence <= end; sequence++ {
 		times := &o.getEntry(sequence).times
 		times.commitTime, times.durableTime = commit.startTime, commit.endTime
 	}

@@ -14,13 +14,15 @@ import (
 
 // storedReplyLimit holds first held sequences. A value of 0 is no limit.
 type storedReplyLimit struct {
-	// A crash during a commit can leave either value. They are equal between commits.
-	durable, committing store.Sequence
-	isAdmittedOnWitness bool
+	// A crash can leave any of these. committing is the newest, and equals durable between commits.
+	// previous is that of the older of two running commits.
+	durable, previous, committing store.Sequence
+	isAdmittedOnWitness           bool
 }
 
 func (l storedReplyLimit) coversSequence(sequence store.Sequence) bool {
-	return l.durable != 0 && sequence >= l.durable || l.committing != 0 && sequence >= l.committing
+	isCoveredBy := func(limit store.Sequence) bool { return limit != 0 && sequence >= limit }
+	return isCoveredBy(l.durable) || isCoveredBy(l.previous) || isCoveredBy(l.committing)
 }
 
 // findReplyLimit is findFirstHeldSequence without the wait for a commit, which a limit would double.
@@ -48,6 +50,7 @@ func (o *owner) saveReplyLimit(now time.Duration) {
 	if o.isFenced {
 		return
 	}
+	o.replyLimit.previous = o.replyLimit.committing
 	if firstHeld := o.findReplyLimit(now); !o.isReplyLimitStored(firstHeld) {
 		o.setReplyLimit(firstHeld)
 		o.group.saveMetadata()

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/epochvol/epochvol/internal/store/log"
@@ -13,6 +12,9 @@ import (
 // logState is guarded by Store.commitMutex.
 type logState struct {
 	writer log.Writer
+	// version is that of the durable superblock, and frameCopies follows from it.
+	version     uint32
+	frameCopies frameCopyLayout
 	// hasSynced means that this process has synced the log up to the cursor.
 	hasSynced bool
 	// hasFrameCopySlots means that allocateFrameCopies has found space.
@@ -35,7 +37,7 @@ type commitBatch struct {
 
 // CommitMutations makes every earlier mutation durable, and returns the position of the last durable one.
 func (s *Store) CommitMutations() (Position, error) {
-	s.commitMutex.Lock()
+	s.lockLog()
 	defer s.commitMutex.Unlock()
 	if err := s.commitPendingMutations(); err != nil {
 		return 0, err
@@ -47,7 +49,7 @@ func (s *Store) commitPendingMutations() error {
 	if err := s.getFailure(); err != nil {
 		return err
 	}
-	mutations := s.takePendingMutations(math.MaxUint64)
+	mutations := s.takePendingMutations()
 	// A backlog becomes several commits, so that the space of what one overwrites can serve the next.
 	for len(mutations) > 0 {
 		count := 0
@@ -63,20 +65,18 @@ func (s *Store) commitPendingMutations() error {
 		}
 		mutations = mutations[count:]
 	}
-	return nil
+	return s.upgradeFormatIfDue()
 }
 
-// takePendingMutations takes none if they exceed maxBytes.
-func (s *Store) takePendingMutations(maxBytes uint64) []mutation {
+func (s *Store) takePendingMutations() []mutation {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	mutations, sizeBytes := s.pendingMutations, uint64(0)
-	for index := 0; index < len(mutations) && maxBytes < math.MaxUint64; index++ {
-		sizeBytes += mutations[index].getSizeBytes()
-		if sizeBytes > maxBytes {
-			return nil
-		}
-	}
+	return s.replacePendingMutations()
+}
+
+// replacePendingMutations is takePendingMutations for the holder of s.mutex.
+func (s *Store) replacePendingMutations() []mutation {
+	mutations := s.pendingMutations
 	if len(mutations) > 0 {
 		s.pendingMutations = s.takeMutationArray()
 	}
@@ -102,11 +102,7 @@ func (s *Store) encodeMutations(mutations []mutation) uint64 {
 }
 
 func (s *Store) writeCommit(mutations []mutation) error {
-	return s.writeEncoded(mutations, s.encodeMutations(mutations))
-}
-
-func (s *Store) writeEncoded(mutations []mutation, sizeBytes uint64) error {
-	state := &s.log
+	state, sizeBytes := &s.log, s.encodeMutations(mutations)
 	start := state.writer.Cursor
 	extents, err := state.writer.WriteFrames(state.payload, state.runs, log.MaxWriteBytes, s.allocateLogSegment)
 	var newSegments []markedSegment
@@ -119,26 +115,30 @@ func (s *Store) writeEncoded(mutations []mutation, sizeBytes uint64) error {
 	if err == nil {
 		err = s.writeLogMark(newSegments)
 	}
-	return s.finishCommit(mutations, sizeBytes, extents, err)
-}
-
-// finishCommit publishes a commit that is durable, or fails the store with err.
-func (s *Store) finishCommit(mutations []mutation, sizeBytes uint64, extents []log.Extent, err error) error {
-	state := &s.log
 	clear(state.runs)
 	if err != nil {
 		return s.failStore(fmt.Errorf("commit mutationCount=%d: %w", len(mutations), err))
 	}
-	state.hasSynced = true
-	s.cacheCommittedEntries(mutations)
+	s.publishCommit(s.createBatch(mutations, extents), sizeBytes)
+	return nil
+}
+
+// createBatch describes the commit that the writer has encoded last.
+func (s *Store) createBatch(mutations []mutation, extents []log.Extent) commitBatch {
+	return commitBatch{mutations, uint64(len(s.log.payload)), extents, s.log.writer.Cursor}
+}
+
+// publishCommit follows the publication of all earlier commits, once batch is durable.
+func (s *Store) publishCommit(batch commitBatch, sizeBytes uint64) {
+	s.log.hasSynced = true
+	s.cacheCommittedEntries(batch.mutations)
 	s.counters.commitCount.Add(1)
 	s.counters.logBytes.Add(sizeBytes)
-	s.space.isLogSegmentHalfFull.Store(state.writer.Offset > s.options.SegmentBytes/2)
+	s.space.isLogSegmentHalfFull.Store(batch.end.Offset > s.options.SegmentBytes/2)
 	s.mutex.Lock()
-	s.committedBatches = append(s.committedBatches, commitBatch{mutations, uint64(len(state.payload)), extents, state.writer.Cursor})
-	s.durablePosition.Add(uint64(len(mutations)))
+	s.committedBatches = append(s.committedBatches, batch)
+	s.durablePosition.Add(uint64(len(batch.mutations)))
 	s.mutex.Unlock()
-	return nil
 }
 
 // appendBlockRuns allocates e.blocks, and appends the at most two runs of e's data.

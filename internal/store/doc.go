@@ -7,6 +7,8 @@ package store
 // The index is updated afterwards, so no commit waits for an index lookup. For example, 100 volumes
 // that each write one block at the same moment share one disk write.
 //
+// From format 5 on, two commits can be in flight, and they end in order (commit_pipeline.go).
+//
 // A replica's newest writes form its tail. The store keeps them as separate records, so that the
 // node can send them again, or remove them after a failover. Older writes are only in the index,
 // which keeps the newest version of each block. A snapshot pins a sequence, and the index then also
@@ -122,12 +124,12 @@ package store
 // data as corrupt only if three consecutive reads return the same invalid bytes.
 //
 // Finding: result
-//   - The last commit is incomplete, and its frame copy has the missing blocks: The commit is
+//   - An unproven commit is incomplete, and its frame copy has the missing blocks: The commit is
 //     restored from that copy.
-//   - The last commit is incomplete otherwise, and has no mark: It was never acknowledged, and is
-//     dropped.
-//   - The header of an earlier commit is corrupt, or the log ends before its mark or a frame copy:
-//     The log ends there, and the store tells the node that it has lost data.
+//   - An unproven commit is incomplete otherwise: It was never acknowledged, and is dropped. So is
+//     the commit that overlapped it, even if that one is complete.
+//   - The header of a proven commit is corrupt or missing, and has no copy: The log ends there, and
+//     the store tells the node that it has lost data.
 //   - A block is corrupt or unreadable: Only that block fails, until the node repairs it from
 //     another replica. The store stops if unreadable blocks keep more than four segments from being
 //     collected.
@@ -138,15 +140,19 @@ package store
 //     discards nothing.
 //   - A write or a sync fails: The store stops until a restart. No commit is lost.
 //
+// A commit is proven if the log mark or a later commit's header says that it was durable. A header
+// proves all earlier commits, except the one that it overlapped. At most the last two are unproven.
+//
 // A missing or damaged end of the log looks like an incomplete write. The log mark therefore
 // records, outside the log, which files the log uses and how far it is durable. The store syncs the
 // mark after the commit, and only then acknowledges the commit. In case the mark is damaged too, a
 // start also searches about 4 MiB past an invalid header for a later one.
 //
-// A commit of up to 64 KiB avoids that second wait. The store writes it to the log and, at the same
-// time, as a frame copy to the file `superblock`. A start takes each block of the last commit from
+// A commit of up to 256 KiB avoids that second wait. The store writes it to the log and, at the same
+// time, as a frame copy to the file `superblock`. A start takes each block of an unproven commit from
 // whichever is intact. With either method, damage is mistaken for an incomplete write only if it
-// hits the last commit in both files.
+// hits one of the last two commits in both files. The limit is 64 KiB in format 4, and while garbage
+// collection is behind. No commits overlap then either.
 //
 // After a restart, the store reads its whole index in the background to learn which blocks are
 // live. Garbage collection waits meanwhile, and writes use a reserve of 1/64 of the capacity. If

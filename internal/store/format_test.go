@@ -13,7 +13,10 @@ import (
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
-var writesFixture = flag.Bool("write-fixture", false, "create the fixture of the present format version")
+var writesFixture = flag.Bool("write-fixture", false, "write the fixture of the present format version")
+
+// releasedFormatVersion rises when a release has the present format.
+const releasedFormatVersion = 4
 
 const fixtureCapacityBytes, fixtureBlockCount = 24 << 20, 3000
 
@@ -22,10 +25,12 @@ var fixtureScrubProgress = ScrubProgress{StartUnixNanoseconds: 1e18, ReadBytes: 
 func getFixturePath(version int) string { return fmt.Sprintf("testdata/format-%d.zip", version) }
 
 // writeFixture saves a killed store with receipts, snapshots, zeroed blocks, reused slots, buffered
-// updates, an archive, metadata, a scrub's progress, bases, a log to replay and a frame copy.
+// updates, an archive, metadata, a scrub's progress, bases, a log to replay, and two overlapping
+// commits of which only the frame copies remain.
 func writeFixture(t *testing.T) {
 	directory, random := t.TempDir(), rand.New(rand.NewPCG(1, 1))
 	s := openStore(t, Options{Filesystem: vfs.NewOS(), Directory: directory, CapacityBytes: fixtureCapacityBytes})
+	s.RaiseFormatVersion()
 	appendNumberedWrites(s, 3)
 	for block := uint64(0); block < fixtureBlockCount; block += 10 {
 		foldRecord(s, KindWrite, block, 10)
@@ -62,17 +67,34 @@ func writeFixture(t *testing.T) {
 	}
 	appendRecord(s, 1, KindWrite, 5, 3)
 	commitStore(t, s)
-	for range 3 { // The first two commits in a new segment get a mark instead of a frame copy.
-		appendRecord(s, 1, KindWrite, 9, 1)
-		requireNoError(t, <-startCommit(t, s))
-	}
+	writeOverlappingCommits(t, s)
 	requireNoError(t, os.WriteFile(filepath.Join(directory, "description"), []byte(describeStore(t, s)), 0o600))
-	zeros := vfs.AllocateBuffer(2 * BlockSizeBytes) // Only its frame copy keeps the last commit.
+	zeros := vfs.AllocateBuffer(4 * BlockSizeBytes)
 	requireNoError(t, s.log.writer.Segment.WriteRange(zeros, s.log.writer.Offset-uint64(len(zeros)), len(zeros)))
-	file, err := os.OpenFile(getFixturePath(formatVersion), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if formatVersion <= releasedFormatVersion {
+		t.Fatalf("formatVersion=%d is released, so its fixture must not change", formatVersion)
+	}
+	file, err := os.Create(getFixturePath(formatVersion))
 	requireNoError(t, err)
 	writer := zip.NewWriter(file)
 	requireNoError(t, errors.Join(writer.AddFS(os.DirFS(directory)), writer.Close(), file.Close(), s.Close()))
+}
+
+// writeOverlappingCommits ends the log with two copied commits of one block, which overlap.
+func writeOverlappingCommits(t *testing.T, s *Store) {
+	for isOverlapping := false; !isOverlapping; {
+		// The first two commits in a new segment get a mark instead of a frame copy.
+		for s.mark.hasNewSegments || !s.log.writer.HasFrameRoom(5*BlockSizeBytes) {
+			appendRecord(s, 1, KindWrite, 9, 1)
+			commitStore(t, s)
+		}
+		appendRecord(s, 1, KindWrite, 9, 1)
+		first := startCommit(t, s)
+		appendRecord(s, 1, KindWrite, 10, 1)
+		second := startCommit(t, s)
+		isOverlapping = s.durablePosition.Load()+2 == uint64(s.GetPosition())
+		requireNoError(t, errors.Join(<-first, <-second))
+	}
 }
 
 // writeFixtureClones uses four groups from source: a deleted source, its written clone, a clone of that
@@ -106,11 +128,20 @@ func TestFixtureOfFormat2OpensWhole(t *testing.T) { checkFixture(t, 2) }
 
 func TestFixtureOfFormat3OpensWhole(t *testing.T) { checkFixture(t, 3) }
 
+func TestFixtureOfFormat4OpensWhole(t *testing.T) { checkFixture(t, 4) }
+
 func checkFixture(t *testing.T, version int) {
 	filesystem, expected := loadFixtureStore(t, version)
 	s := openStore(t, Options{Filesystem: filesystem, Directory: testDirectory, CapacityBytes: fixtureCapacityBytes})
 	if actual := describeStore(t, s); actual != expected {
 		t.Fatalf("the store has:\n%s\nexpected:\n%s", actual, expected)
+	}
+	s.RaiseFormatVersion()
+	commitStore(t, s)
+	options := s.options
+	options.Filesystem = filesystem.CloneAfterCrash(0, 0)
+	if actual := describeStore(t, openStore(t, options)); actual != expected {
+		t.Fatalf("in the present format, the store has:\n%s\nexpected:\n%s", actual, expected)
 	}
 	for group, expected := range map[GroupID]bool{3: true, 4: true, 5: false, 7: true, 8: true, 9: false} {
 		if actual := s.HasBase(group); version >= 4 && actual != expected {

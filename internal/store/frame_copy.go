@@ -12,39 +12,50 @@ import (
 
 // A log mark can be written only after its commit is durable, so a marked commit takes two rounds
 // of syncs. A small commit takes one: its frame is written to the log and, in parallel, to a slot
-// after the log mark. Recovery takes each block of the last commit from either. A block that is
+// after the log mark. Recovery takes each block of the last commits from either. A block that is
 // invalid in both is torn, or else damaged in two files, like a frame together with its mark.
 //
-// A slot holds the frame's bytes unchanged. Consecutive commits alternate between two slots, so a
-// torn write never destroys the copy of the last durable commit. journal/frame-copy.md compares
-// the alternatives.
-const (
-	frameCopySlotCount = 2
-	// maxFrameCopyBytes bounds the additional write. It is part of the format.
-	maxFrameCopyBytes = 64 << 10
-)
+// A slot holds the frame's bytes unchanged. Consecutive commits use the slots in turn, and a copy must
+// outlast the write of a frame that proves its commit durable. With one commit in flight, that frame is
+// the next. With two, it is the second after it, which is durable once the fourth starts.
+// journal/frame-copy.md and journal/overlapping-commits.md compare the alternatives.
+type frameCopyLayout struct{ slotCount, slotBytes uint64 }
 
-// getFrameCopyBytes returns the size of a slot.
-func getFrameCopyBytes(segmentBytes uint64) uint64 {
-	return min(maxFrameCopyBytes, segmentBytes/8/BlockSizeBytes*BlockSizeBytes)
+// A frame of up to smallFrameBytes is copied even while garbage collection needs the disk.
+const smallFrameBytes = 64 << 10
+
+// getFrameCopyLayout is part of the format. slotBytes bounds the additional write of a commit.
+func getFrameCopyLayout(version uint32, segmentBytes uint64) frameCopyLayout {
+	layout := frameCopyLayout{slotCount: 2 * maxStartedCommitCount, slotBytes: 256 << 10}
+	if version < overlapFormatVersion {
+		layout = frameCopyLayout{slotCount: 2, slotBytes: smallFrameBytes}
+	}
+	layout.slotBytes = min(layout.slotBytes, segmentBytes/8/BlockSizeBytes*BlockSizeBytes)
+	return layout
 }
 
-// getSuperblockFileSize returns the bytes of the superblock, the log mark and the frame copies.
+// getSlotOffset returns the offset of a commit's slot in the superblock's file.
+func (l frameCopyLayout) getSlotOffset(commitNumber uint64) int64 {
+	return superblockFileBytes + logMarkBytes + int64(commitNumber%l.slotCount*l.slotBytes)
+}
+
+// getFileBytes returns the size of the superblock, the log mark and the frame copies.
+func (l frameCopyLayout) getFileBytes() uint64 {
+	return superblockFileBytes + logMarkBytes + l.slotCount*l.slotBytes
+}
+
+// getSuperblockFileSize is what the capacity reserves in every format, so that an upgrade changes no limit.
 func getSuperblockFileSize(segmentBytes uint64) uint64 {
-	return superblockFileBytes + logMarkBytes + frameCopySlotCount*getFrameCopyBytes(segmentBytes)
-}
-
-// getFrameCopyOffset returns the offset of a commit's slot in the superblock's file.
-func (s *Store) getFrameCopyOffset(commitNumber uint64) int64 {
-	slotOffset := commitNumber % frameCopySlotCount * getFrameCopyBytes(s.options.SegmentBytes)
-	return superblockFileBytes + logMarkBytes + int64(slotOffset)
+	return getFrameCopyLayout(formatVersion, segmentBytes).getFileBytes()
 }
 
 // allocateFrameCopies writes zeros to the slots, so that no commit needs space for its copy. It
-// follows the superblock with a new nonce. On a full filesystem, every commit gets a mark instead.
+// follows the superblock with a new nonce or version. On a full filesystem, every commit gets a mark instead.
 func (s *Store) allocateFrameCopies() error {
-	zeros := vfs.AllocateBuffer(int(frameCopySlotCount * getFrameCopyBytes(s.options.SegmentBytes)))
-	err := s.superblockFile.WriteRange(s.getFrameCopyOffset(0), zeros)
+	layout := s.log.frameCopies
+	s.log.hasFrameCopySlots = false
+	zeros := vfs.AllocateBuffer(int(layout.slotCount * layout.slotBytes))
+	err := s.superblockFile.WriteRange(layout.getSlotOffset(0), zeros)
 	if vfs.IsOutOfSpace(err) {
 		return nil
 	}
@@ -61,15 +72,12 @@ func (s *Store) allocateFrameCopies() error {
 // canCopyFrame reports whether a copy can replace the mark of frame, which is a whole commit.
 func (s *Store) canCopyFrame(frame vfs.Vector) bool {
 	_, hasShortHeader := log.DecodeShortHeader(frame[0][:BlockSizeBytes], s.log.writer.Nonce)
-	isSmall := uint64(frame.CountBytes()) <= getFrameCopyBytes(s.options.SegmentBytes)
+	maxBytes := s.log.frameCopies.slotBytes
+	if s.isCollectionBehind() {
+		maxBytes = min(maxBytes, smallFrameBytes)
+	}
+	isSmall := uint64(frame.CountBytes()) <= maxBytes
 	return s.log.hasFrameCopySlots && isSmall && hasShortHeader && !s.mark.hasNewSegments
-}
-
-// startFrameCopy writes the frame of the writer's last commit to its slot.
-func (s *Store) startFrameCopy(frame vfs.Vector, done func(error)) {
-	s.counters.writtenBytes.Add(uint64(frame.CountBytes()))
-	offset := s.getFrameCopyOffset(s.log.writer.CommitNumber - 1)
-	s.superblockFile.(vfs.DurableWriter).StartDurableWrite(frame, offset, done)
 }
 
 // readCopiedBlock returns nil if repeated reads of the block at offset fail isValid.
@@ -83,22 +91,23 @@ func (s *Store) readCopiedBlock(offset int64, isValid func([]byte) bool) ([]byte
 	return block, err
 }
 
-// readNewestFrameCopy returns the zero value if no slot has a header of the present log.
-func (s *Store) readNewestFrameCopy() (newest log.ShortHeader, err error) {
-	for slotIndex := range uint64(frameCopySlotCount) {
+// readCopiedHeaders returns the headers of the present log that the slots hold.
+func (s *Store) readCopiedHeaders() (headers []log.ShortHeader, err error) {
+	layout := s.log.frameCopies
+	for slotIndex := range layout.slotCount {
 		var header log.ShortHeader
-		block, err := s.readCopiedBlock(s.getFrameCopyOffset(slotIndex), func(data []byte) (isValid bool) {
+		block, err := s.readCopiedBlock(layout.getSlotOffset(slotIndex), func(data []byte) (isValid bool) {
 			header, isValid = log.DecodeShortHeader(data, s.applied.superblock.nonce)
 			return isValid
 		})
 		if err != nil {
-			return log.ShortHeader{}, err
+			return nil, err
 		}
-		if block != nil && header.GetCommitNumber() >= newest.GetCommitNumber() {
-			newest = header
+		if block != nil {
+			headers = append(headers, header)
 		}
 	}
-	return newest, nil
+	return headers, nil
 }
 
 // restoredBlock is a block of a frame copy that replaces an invalid block of the log.
@@ -110,10 +119,11 @@ type restoredBlock struct {
 // findCopiedBlock returns the copy of a data block of a commit, or nil.
 func (s *Store) findCopiedBlock(commitNumber uint64, read *blockRead) ([]byte, error) {
 	frameOffset := uint64(1+read.bufferIndex) * BlockSizeBytes
-	if frameOffset >= getFrameCopyBytes(s.options.SegmentBytes) {
+	if frameOffset >= s.log.frameCopies.slotBytes {
 		return nil, nil
 	}
-	return s.readCopiedBlock(s.getFrameCopyOffset(commitNumber)+int64(frameOffset), func(data []byte) bool {
+	offset := s.log.frameCopies.getSlotOffset(commitNumber) + int64(frameOffset)
+	return s.readCopiedBlock(offset, func(data []byte) bool {
 		return ComputeChecksum(data) == read.Checksum || IsPlaceholder(data, read.Checksum)
 	})
 }

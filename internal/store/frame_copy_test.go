@@ -86,7 +86,7 @@ func recoverRecords(t *testing.T, options Options, filesystem *vfs.Memory, expec
 
 func TestSmallCommitTakesOneRoundOfWrites(t *testing.T) {
 	s, filesystem := openDeferringStore(t)
-	slotBlockCount := getFrameCopyBytes(s.options.SegmentBytes) / BlockSizeBytes
+	slotBlockCount := s.log.frameCopies.slotBytes / BlockSizeBytes
 	for _, step := range []struct {
 		name               string
 		blockCount         uint64

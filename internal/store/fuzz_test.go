@@ -69,7 +69,7 @@ func FuzzDecodeManifest(f *testing.F) {
 }
 
 func FuzzDecodeSuperblock(f *testing.F) {
-	f.Add(superblock{generation: 1, nonce: 2, segmentBytes: minSegmentBytes}.encodeSlot()[:64])
+	f.Add(superblock{version: formatVersion, generation: 1, nonce: 2, segmentBytes: minSegmentBytes}.encodeSlot()[:64])
 	f.Fuzz(func(t *testing.T, fields []byte) {
 		file := (*[superblockFileBytes]byte)(vfs.AllocateBuffer(superblockFileBytes))
 		copy(file[:64], fields)

@@ -112,10 +112,3 @@ func (m *logMarkState) advanceMark(commitNumber uint64, newSegments []markedSegm
 func (s *Store) writeLogMark(newSegments []markedSegment) error {
 	return s.writeSuperblockSlot(s.mark.advanceMark(s.log.writer.CommitNumber, newSegments))
 }
-
-// startLogMark is writeLogMark for StartCommit. All files of a filesystem have the same type.
-func (s *Store) startLogMark(done func(error)) {
-	block, offset := s.mark.advanceMark(s.log.writer.CommitNumber, nil)
-	s.counters.writtenBytes.Add(BlockSizeBytes)
-	s.superblockFile.(vfs.DurableWriter).StartDurableWrite(vfs.Vector{block}, offset, done)
-}

@@ -55,6 +55,9 @@ type Options struct {
 
 	// LeafVersionCount is the size of a leaf. It lets a test build deep trees from few blocks.
 	LeafVersionCount int
+	// BeforeCommitWait, unless it is nil, is called before a thread waits for the commits of StartCommit.
+	// It lets a simulation with one thread complete their writes.
+	BeforeCommitWait func()
 	// MaxDescriptorCount bounds the segment files that stay open between uses. 0 selects the default.
 	MaxDescriptorCount int
 	// garbagePercent is the garbage that a busy store tolerates, relative to its live data.

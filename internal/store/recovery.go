@@ -142,7 +142,7 @@ func (s *Store) openFiles() (staleOffsets []int64, err error) {
 	}
 	stored, staleOffsets, err := s.readSuperblock()
 	if errors.Is(err, ErrCorrupt) && len(numbers) == 0 { // The store is new.
-		stored.segmentBytes = s.options.SegmentBytes
+		stored.version, stored.segmentBytes = initialFormatVersion, s.options.SegmentBytes
 	} else if err != nil {
 		return nil, fmt.Errorf("read superblock: %w", err)
 	}
@@ -151,6 +151,7 @@ func (s *Store) openFiles() (staleOffsets []int64, err error) {
 		return nil, err
 	}
 	s.limits = computeSpaceLimits(s.options)
+	s.setLogFormat(stored.version)
 	s.pool.InitializePool(segment.Options{
 		Filesystem: filesystem, Directory: directory, SegmentBytes: s.options.SegmentBytes,
 		MaxFileCount: s.limits.segmentCount, OverdraftCount: s.limits.overdraftCount,
@@ -170,9 +171,10 @@ type recoveredLog struct {
 	secondReader *log.Reader
 }
 
-// readCommits reads to the first invalid commit, and returns the mutations of the one before it.
-func (l *recoveredLog) readCommits(reader *log.Reader) (lastMutations []mutation, err error) {
-	for mutationCount := 0; ; mutationCount += len(lastMutations) {
+// readCommits reads to the first invalid commit. It returns the mutations of the last
+// maxStartedCommitCount commits before that, each at its commit number modulo that count.
+func (l *recoveredLog) readCommits(reader *log.Reader) (lastMutations [maxStartedCommitCount][]mutation, err error) {
+	for mutationCount := 0; ; {
 		if mutationCount > maxDecodedMutationCount && l.secondReader == nil {
 			l.secondReader = reader.CloneReader()
 		}
@@ -180,9 +182,10 @@ func (l *recoveredLog) readCommits(reader *log.Reader) (lastMutations []mutation
 		if errors.Is(err, log.ErrInvalidFrame) {
 			return lastMutations, nil
 		} else if err != nil {
-			return nil, err
+			return lastMutations, err
 		}
-		lastMutations = commit.mutations
+		mutationCount += len(commit.mutations)
+		lastMutations[commit.getNumber()%maxStartedCommitCount] = commit.mutations
 		for _, m := range commit.mutations {
 			if m.kind == mutationSetMetadata && m.group == 0 {
 				l.metadata = m.details.metadata
@@ -212,9 +215,10 @@ func (l *recoveredLog) takeBatch(index int) (commitBatch, error) {
 	return batch, err
 }
 
-// readLog writes nothing. A commit is written only after its predecessor is durable. So an invalid
-// commit is corrupt if the log mark covers it or a frame of a later commit exists, in the log or as
-// a copy. Otherwise it is a torn write, which only the last commit can be.
+// readLog writes nothing. The log mark, and each frame header in the log or in a copy, say how many
+// commits were durable when they were written. An invalid commit among those is corrupt. Any other is
+// a torn write: it is dropped, with the commit that may have overlapped it. Neither was acknowledged,
+// and the new nonce keeps both out of the log that continues in their place.
 func (s *Store) readLog() (*recoveredLog, error) {
 	markedCommitNumber, err := s.readLogMark()
 	if err != nil {
@@ -224,10 +228,13 @@ func (s *Store) readLog() (*recoveredLog, error) {
 	if err != nil {
 		return nil, err
 	}
-	if reader.CopiedHeader, err = s.readNewestFrameCopy(); err != nil {
+	if reader.CopiedHeaders, err = s.readCopiedHeaders(); err != nil {
 		return nil, err
 	}
-	markedCommitNumber = max(markedCommitNumber, reader.CopiedHeader.GetCommitNumber())
+	reader.DurableCommitCount = markedCommitNumber
+	for _, header := range reader.CopiedHeaders {
+		reader.DurableCommitCount = max(reader.DurableCommitCount, header.CountDurableCommits())
+	}
 	l := &recoveredLog{}
 	if r := s.applied.replicas[0]; r != nil {
 		l.metadata = r.metadata
@@ -236,18 +243,22 @@ func (s *Store) readLog() (*recoveredLog, error) {
 	if err != nil {
 		return nil, err
 	}
-	laterCommitNumber, hasLaterFrame, err := reader.SearchLaterFrames()
-	if err != nil {
+	if err := reader.SearchLaterFrames(); err != nil {
 		return nil, err
 	}
-	l.hasLostCommits = max(laterCommitNumber, markedCommitNumber) > reader.CommitNumber
-	lastIndex := len(l.commits) - 1
-	isLastFrame := lastIndex >= 0 && l.commits[lastIndex].end.FrameNumber == reader.FrameNumber && !hasLaterFrame
-	if isLastFrame && markedCommitNumber < reader.CommitNumber {
-		if isComplete, err := s.verifyCommitData(&l.commits[lastIndex], lastMutations); err != nil {
+	l.hasLostCommits = reader.DurableCommitCount > reader.CommitNumber
+	for index := range l.commits {
+		commit := &l.commits[index]
+		if commit.getNumber() < reader.DurableCommitCount {
+			continue
+		}
+		isComplete, err := s.verifyCommitData(commit, lastMutations[commit.getNumber()%maxStartedCommitCount])
+		if err != nil {
 			return nil, err
-		} else if !isComplete {
-			l.commits = l.commits[:lastIndex]
+		}
+		if !isComplete {
+			l.commits = l.commits[:index]
+			break
 		}
 	}
 	return l, s.claimLogSegments(l.commits)
@@ -297,13 +308,13 @@ func (s *Store) verifyCommitData(commit *recoveredCommit, mutations []mutation) 
 		if !read.isUnreadable && IsPlaceholder(getBlockData(plan.buffer, read.bufferIndex), read.Checksum) {
 			continue // It was written as such, and is no sign of a torn write.
 		}
-		switch copied, err := s.findCopiedBlock(commit.end.CommitNumber-1, read); {
+		switch copied, err := s.findCopiedBlock(commit.getNumber(), read); {
 		case err != nil:
 			return false, err
 		case copied != nil:
 			commit.restoredBlocks = append(commit.restoredBlocks, restoredBlock{read.Location, copied})
 		case read.isUnreadable: // A torn write is readable, so this commit cannot be dropped as one.
-			return false, fmt.Errorf("verify the blocks of the last commit: %w", ErrUnreadable)
+			return false, fmt.Errorf("verify the blocks of commit %d: %w", commit.getNumber(), ErrUnreadable)
 		default:
 			isComplete = false
 		}
@@ -320,6 +331,8 @@ type recoveredCommit struct {
 	restoredBlocks []restoredBlock
 }
 
+func (c *recoveredCommit) getNumber() uint64 { return c.end.CommitNumber - 1 }
+
 // recoverCommit reads and decodes the next commit.
 func recoverCommit(reader *log.Reader) (recoveredCommit, error) {
 	commit, err := reader.ReadCommit()
@@ -329,8 +342,8 @@ func recoverCommit(reader *log.Reader) (recoveredCommit, error) {
 	batch := commitBatch{payloadBytes: uint64(len(commit.Payload)), end: commit.End}
 	batch.mutations, err = decodeMutations(commit.Payload, commit.Locations)
 	recovered := recoveredCommit{commitBatch: batch, fileEnds: commit.FileEnds, mutationCount: len(batch.mutations)}
-	if commit.MissingHeader != 0 {
-		recovered.restoredBlocks = []restoredBlock{{commit.MissingHeader, reader.CopiedHeader.Block}}
+	if commit.CopiedHeader != nil {
+		recovered.restoredBlocks = []restoredBlock{{commit.MissingHeader, commit.CopiedHeader}}
 	}
 	return recovered, err
 }

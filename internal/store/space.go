@@ -98,6 +98,8 @@ type spaceGauges struct {
 	surchargeBytes atomic.Int64
 	// pendingBytes of liveBytes may be overwritten blocks that the index has not found yet.
 	pendingBytes atomic.Uint64
+	// superblockBytes is the size of the superblock's file in the store's present format.
+	superblockBytes atomic.Uint64
 	// bitmapBytes is the memory of the bitmaps of live blocks.
 	bitmapBytes atomic.Uint64
 	// freeDeficit and garbageDeficit are the bytes that garbage collection should free, if positive, to
@@ -193,6 +195,11 @@ func (s *Store) getMaintenanceRequestBytes() int {
 	return segment.BackgroundRequestBytes << min(max(doublingCount-1, 0), maxRequestDoublingCount)
 }
 
+// isCollectionBehind reports whether garbage collection has begun to take more of the disk's time.
+func (s *Store) isCollectionBehind() bool {
+	return s.getMaintenanceRequestBytes() > segment.BackgroundRequestBytes
+}
+
 // GetClaimedBytes returns the live bytes and the unapplied bytes together.
 func (s *Store) GetClaimedBytes() uint64 {
 	return uint64(s.space.unappliedBytes.Load()) + s.space.liveBytes.Load()
@@ -239,7 +246,7 @@ func (s *Store) GetUsage() Usage {
 		UsableBytes:      s.getLimits().usableBytes,
 		LiveBytes:        s.space.liveBytes.Load(),
 		UnappliedBytes:   uint64(max(s.space.unappliedBytes.Load(), 0)),
-		DiskBytes:        uint64(s.pool.GetFileCount())*s.options.SegmentBytes + getSuperblockFileSize(s.options.SegmentBytes),
+		DiskBytes:        uint64(s.pool.GetFileCount())*s.options.SegmentBytes + s.space.superblockBytes.Load(),
 		IndexBytes:       s.space.indexBytes.Load(),
 		IndexMemoryBytes: s.index.GetMemoryBytes() + s.space.bitmapBytes.Load(),
 		WrittenBytes:     s.counters.writtenBytes.Load() + s.pool.GetWrittenBytes(),

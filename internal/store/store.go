@@ -7,10 +7,10 @@
 // also owns the index and the accounting of live blocks. A checkpoint is the applied state, and
 // recovery replays the log after it with the same code.
 //
-// A write passes through mutation.go and replica.go (the current state), commit.go and the package log,
-// index_step.go, apply.go and insertion.go (the index) and checkpoint.go. A read passes through read.go or
-// read_async.go, view.go (a consistent state), overlay.go (the tail), package index and read_plan.go
-// (the disk). Space is accounting.go, space.go (the thresholds), collection.go,
+// A write passes through mutation.go and replica.go (the current state), commit.go or commit_pipeline.go,
+// the package log, index_step.go, apply.go and insertion.go (the index) and checkpoint.go. A read passes
+// through read.go or read_async.go, view.go (a consistent state), overlay.go (the tail), package index and
+// read_plan.go (the disk). Space is accounting.go, space.go (the thresholds), collection.go,
 // collection_queue.go, relocation.go, relocation_write.go, relocation_install.go and the package segment.
 //
 // Locks are acquired in the order of their declaration in Store. Mutations and non-blocking
@@ -54,8 +54,12 @@ type Store struct {
 	pollMutex sync.Mutex
 	poll      pollState
 
+	// pipeline holds commitMutex while it has a commit. Only a holder of its own mutex then uses log and mark.
+	pipeline    commitPipeline
 	commitMutex sync.Mutex
 	log         logState
+	// isFormatRaised means that RaiseFormatVersion has been called.
+	isFormatRaised atomic.Bool
 
 	collectionMutex sync.Mutex
 	collection      collectionState
@@ -130,7 +134,7 @@ func OpenStore(options Options) (*Store, error) {
 
 // Close commits and checkpoints, unless the store has failed, and releases the directory.
 func (s *Store) Close() error {
-	s.commitMutex.Lock()
+	s.lockLog()
 	defer s.commitMutex.Unlock()
 	if errors.Is(s.getFailure(), ErrClosed) {
 		return nil

@@ -28,14 +28,19 @@ const (
 	// Version 3 adds the record kinds above KindMarker, and the log mark (log_mark.go). All data of
 	// version 2 is valid in it.
 	// Version 4 adds the frame copies (frame_copy.go). All data of version 3 is valid in it.
-	formatVersion       = 4
-	minFormatVersion    = 1
-	superblockFileName  = "superblock"
-	superblockMagic     = "epochvol"
-	superblockFileBytes = 2 * BlockSizeBytes
+	// Version 5 adds overlapping commits (commit_pipeline.go), and has more and larger frame copies.
+	// A store has initialFormatVersion until RaiseFormatVersion (format_upgrade.go).
+	formatVersion        = 5
+	initialFormatVersion = 4
+	minFormatVersion     = 1
+	superblockFileName   = "superblock"
+	superblockMagic      = "epochvol"
+	superblockFileBytes  = 2 * BlockSizeBytes
 )
 
 type superblock struct {
+	// version is at least initialFormatVersion.
+	version                         uint32
 	generation, nonce, segmentBytes uint64
 	// lossPosition is the position that the store had after it last lost data, or 0.
 	lossPosition Position
@@ -45,7 +50,7 @@ type superblock struct {
 
 func (b superblock) encodeSlot() []byte {
 	slot := vfs.AllocateBuffer(BlockSizeBytes)
-	fields := codec.ByteOrder.AppendUint32(append(slot[:4], superblockMagic...), formatVersion)
+	fields := codec.ByteOrder.AppendUint32(append(slot[:4], superblockMagic...), b.version)
 	for _, value := range [...]uint64{b.generation, b.nonce, b.segmentBytes, uint64(b.lossPosition)} {
 		fields = codec.ByteOrder.AppendUint64(fields, value)
 	}
@@ -60,12 +65,18 @@ func decodeSuperblock(file *[superblockFileBytes]byte) (newest superblock, err e
 		if !isSlotIntact(slot) {
 			continue
 		}
-		if version := codec.ByteOrder.Uint32(slot[12:]); version < minFormatVersion || version > formatVersion {
+		version := codec.ByteOrder.Uint32(slot[12:])
+		if version < minFormatVersion || version > formatVersion {
 			return superblock{}, fmt.Errorf("%w: the directory has formatVersion=%d, and this program supports %d to %d",
 				ErrUnsupportedFormat, version, minFormatVersion, formatVersion)
 		}
 		if generation := codec.ByteOrder.Uint64(slot[16:]); generation > newest.generation {
-			newest = superblock{generation, codec.ByteOrder.Uint64(slot[24:]), codec.ByteOrder.Uint64(slot[32:]), Position(codec.ByteOrder.Uint64(slot[40:])), index.DecodePageReference(slot[48:])}
+			newest = superblock{
+				version: max(version, initialFormatVersion), generation: generation,
+				nonce: codec.ByteOrder.Uint64(slot[24:]), segmentBytes: codec.ByteOrder.Uint64(slot[32:]),
+				lossPosition: Position(codec.ByteOrder.Uint64(slot[40:])),
+				manifest:     index.DecodePageReference(slot[48:]),
+			}
 		}
 	}
 	return newest, nil

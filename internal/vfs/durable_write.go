@@ -6,7 +6,7 @@ import "golang.org/x/sys/unix"
 type DurableWriter interface {
 	// StartDurableWrite never blocks. It calls done on any goroutine once data is durable at
 	// offset. Earlier writes need not become durable. The file must stay open until done, which
-	// must not block, and calls for one file must not overlap.
+	// must not block. Writes in flight must not overlap in range, and complete in any order.
 	StartDurableWrite(data Vector, offset int64, done func(error))
 }
 
@@ -45,10 +45,10 @@ func (f *throttledFile) StartDurableWrite(data Vector, offset int64, done func(e
 // and its directory lock, and would then overwrite what the next process has written. The kernel
 // keeps the open file, and with it this lock, until the write has completed.
 func (f *osFile) lockExclusively() bool {
-	if !f.isLockedExclusively {
-		f.isLockedExclusively = unix.Flock(f.descriptor, unix.LOCK_EX|unix.LOCK_NB) == nil
+	if !f.isLockedExclusively.Load() && unix.Flock(f.descriptor, unix.LOCK_EX|unix.LOCK_NB) == nil {
+		f.isLockedExclusively.Store(true)
 	}
-	return f.isLockedExclusively
+	return f.isLockedExclusively.Load()
 }
 
 // awaitEarlierWriter waits for the release of the lock of lockExclusively.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -139,7 +140,7 @@ func (*OS) GenerateNonce() uint64 {
 type osFile struct {
 	*os.File
 	descriptor          int
-	isLockedExclusively bool
+	isLockedExclusively atomic.Bool
 	// isInMemory means that a read waits for no disk. tmpfs nevertheless refuses RWF_NOWAIT.
 	isInMemory bool
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/epochvol/epochvol/internal/socketio"
 )
 
-// ringEntryCount bounds the writes in flight. A store has at most two.
+// ringEntryCount bounds the writes in flight. A store has at most four.
 const ringEntryCount = 8
 
 // From linux/io_uring.h.

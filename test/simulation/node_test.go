@@ -105,15 +105,19 @@ func (s *simulation) findNode(name string) *node {
 }
 
 func (s *simulation) openStore(disk *vfs.Memory) (*store.Store, error) {
+	return store.OpenStore(s.getStoreOptions(disk))
+}
+
+func (s *simulation) getStoreOptions(disk *vfs.Memory) store.Options {
 	var indexMemoryBytes uint64
 	if s.tailCacheBytes != 0 { // A node without a tail cache has almost no index memory either.
 		indexMemoryBytes = 2 << 10
 	}
-	return store.OpenStore(store.Options{
+	return store.Options{
 		Filesystem: disk, Directory: storeDirectory, CapacityBytes: s.capacityBytes, SegmentBytes: 64 << 10,
 		CheckpointIntervalBytes: s.checkpointBytes, TailCacheBytes: s.tailCacheBytes, IndexMemoryBytes: indexMemoryBytes,
 		LeafVersionCount: s.leafVersionCount,
-	})
+	}
 }
 
 func (n *node) startProcess() {
@@ -124,10 +128,10 @@ func (n *node) startProcess() {
 	s.writeTrace("%s starts", n.name)
 	i := &instance{process: s.newProcess(n.name), node: n, decodedMetadata: map[store.GroupID]decodedMetadata{}, drillSequences: map[uint64]uint64{}}
 	var err error
-	if i.store, err = s.openStore(n.disk); errors.Is(err, store.ErrCorrupt) && n.hasFlippedBit {
+	if i.store, err = i.openStore(); errors.Is(err, store.ErrCorrupt) && n.hasFlippedBit {
 		s.countPath("corrupt store discarded")
 		n.replaceDisk(vfs.NewMemory())
-		i.store, err = s.openStore(n.disk)
+		i.store, err = i.openStore()
 	}
 	if err == nil {
 		// A corrupt commit that no later one follows looks torn, and only the store's position shows the loss.
@@ -159,6 +163,7 @@ func (n *node) stopProcess() {
 	if i == nil {
 		return
 	}
+	i.observeFill() // A full store that no longer changes stays full until here.
 	metrics := i.engine.GetMetrics()
 	if metrics.BackfilledBytes > 0 {
 		n.simulation.countPath("backfill transferred data")

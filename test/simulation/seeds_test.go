@@ -30,6 +30,8 @@ var (
 	firstSeed       = flag.Uint64("first-seed", 1, "first seed to run")
 	isTraced        = flag.Bool("print-trace", false, "print every step of the first seed, and run no other")
 	maxFailureCount = flag.Int("max-failures", 10, "number of failed seeds after which the run stops")
+
+	overlapsAllDisks = flag.Bool("overlapping-disks", false, "use an overlappingDisk in every seed and scenario")
 )
 
 // requiredPaths are what the fixed seeds must reach, so that a change cannot make the simulation vacuous.
@@ -53,6 +55,7 @@ var requiredPaths = []string{
 	"mirror promoted: node_loss", "mirror promoted: handover", "owner fenced in memory",
 	"resent write waited for its first attempt", "resent write had lost its reply",
 	"resent write inherited by the same node", "resent write inherited by another node",
+	"two commits in flight", "later commit durable first",
 	"lost write compared with the report's lower bound", "acknowledgements compared with the report's upper bound",
 }
 
@@ -172,6 +175,9 @@ func runSeed(seed uint64, trace io.Writer) (*simulation, error) {
 	s := newSimulation(seed, trace)
 	if seed%3 == 0 { // The small volumes then have trees of several levels.
 		s.leafVersionCount = 4
+	}
+	if seed%2 == 0 {
+		s.hasOverlappingDisks = true
 	}
 	return s, s.runScript(s.runRandomScript)
 }

@@ -44,6 +44,8 @@ type settings struct {
 	callFaultPercent    int
 	ambiguousPercent    int
 	faultTriggerPercent int
+	// hasOverlappingDisks gives each process an overlappingDisk. Without one, every commit blocks a thread.
+	hasOverlappingDisks bool
 }
 
 // simulation is one run.
@@ -129,6 +131,7 @@ func (q *eventQueue) popEvent() event {
 func newSimulation(seed uint64, trace io.Writer) *simulation {
 	s := &simulation{random: rand.New(rand.NewPCG(seed, 0x5eed)), trace: trace, pathCounts: map[string]int{}}
 	s.chooseSettings()
+	s.hasOverlappingDisks = *overlapsAllDisks
 	return s
 }
 

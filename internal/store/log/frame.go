@@ -13,7 +13,7 @@ import (
 // to whole blocks, followed by data blocks. The header is:
 //
 //	checksum(4) headerBytes(4) nonce(8) frameNumber(8) commitNumber(8)
-//	blockCount(4) summaryBytes(4) endsCommit(1) summary payload
+//	blockCount(4) summaryBytes(4) flags(1) summary payload
 //
 // The checksum covers the rest of the unpadded header. The summary names the frame's blocks, as
 // runs of the integers group, volume, block, sequence and count. The payloads of a commit's frames
@@ -31,13 +31,20 @@ const (
 	frameReadAheadBytes = 256 << 10
 )
 
+const (
+	flagEndsCommit = 1 << 0
+	// flagOverlapsPredecessor means that the previous commit was still being written when this one
+	// started. The one before that was durable. Only store format 5 and later have this flag.
+	flagOverlapsPredecessor = 1 << 1
+)
+
 // ErrInvalidFrame reports bytes that are not the expected frame, as at the end of the log.
 var ErrInvalidFrame = errors.New("invalid frame header")
 
 // Frame is a decoded frame header.
 type Frame struct {
 	nonce, frameNumber, commitNumber uint64
-	endsCommit                       bool
+	endsCommit, overlapsPredecessor  bool
 	blockCount                       uint64
 	summary, payload                 []byte
 }
@@ -55,7 +62,9 @@ func (f *Frame) encodeHeader(buffer []byte) {
 		header = codec.ByteOrder.AppendUint64(header, value)
 	}
 	header = codec.ByteOrder.AppendUint32(codec.ByteOrder.AppendUint32(header, uint32(f.blockCount)), uint32(len(f.summary)))
-	header = append(append(append(header, byte(codec.ConvertToInteger(f.endsCommit))), f.summary...), f.payload...)
+	flags := codec.ConvertToInteger(f.endsCommit)*flagEndsCommit |
+		codec.ConvertToInteger(f.overlapsPredecessor)*flagOverlapsPredecessor
+	header = append(append(append(header, byte(flags)), f.summary...), f.payload...)
 	codec.ByteOrder.PutUint32(header, codec.ComputeChecksum(header[4:]))
 	clear(buffer[len(header):f.getHeaderBytes()])
 }
@@ -71,7 +80,8 @@ func decodeFrame(data []byte) (Frame, error) {
 	}
 	decoded := Frame{
 		nonce: codec.ByteOrder.Uint64(data[8:]), frameNumber: codec.ByteOrder.Uint64(data[16:]), commitNumber: codec.ByteOrder.Uint64(data[24:]),
-		blockCount: uint64(codec.ByteOrder.Uint32(data[32:])), endsCommit: data[40] != 0,
+		blockCount: uint64(codec.ByteOrder.Uint32(data[32:])),
+		endsCommit: data[40]&flagEndsCommit != 0, overlapsPredecessor: data[40]&flagOverlapsPredecessor != 0,
 		summary: data[FrameFixedBytes:summaryEnd], payload: data[summaryEnd:headerBytes],
 	}
 	if decoded.GetSizeBytes() > maxFrameBytes {
@@ -107,7 +117,6 @@ func readStoredBlocks(d *codec.Decoder, blocks []StoredBlock, address segment.Lo
 // ShortHeader is a frame header of one block that is stored outside the log.
 type ShortHeader struct {
 	Frame
-	// Block is nil in the zero value, which matches no frame.
 	Block []byte
 }
 
@@ -117,5 +126,8 @@ func DecodeShortHeader(block []byte, nonce uint64) (_ ShortHeader, isValid bool)
 	return ShortHeader{decoded, block}, err == nil && decoded.nonce == nonce
 }
 
-// GetCommitNumber returns the number of the frame's commit. All lower ones were durable.
-func (f *Frame) GetCommitNumber() uint64 { return f.commitNumber }
+// CountDurableCommits returns the number of the first commit that may not have been durable when the
+// write of this frame started.
+func (f *Frame) CountDurableCommits() uint64 {
+	return f.commitNumber - codec.ConvertToInteger(f.overlapsPredecessor)
+}

@@ -107,7 +107,8 @@ func TestFrameCopiesOnlyMisalignedData(t *testing.T) {
 	}
 	aligned, misaligned := memory[:codec.BlockSizeBytes], memory[codec.BlockSizeBytes+1:][:2*codec.BlockSizeBytes]
 	references := make([]BlockReference, 3)
-	frame := writer.EncodeCommit(nil, []BlockRun{{Data: misaligned, References: references[:2]}, {Data: aligned, References: references[2:]}})
+	runs := []BlockRun{{Data: misaligned, References: references[:2]}, {Data: aligned, References: references[2:]}}
+	frame := writer.EncodeCommit(nil, runs, false)
 	if len(frame) != 3 || !vfs.IsAligned(frame[1]) || !bytes.Equal(frame[1], misaligned) || &frame[2][0] != &aligned[0] {
 		t.Fatalf("the frame has %d buffers, expected a header, an aligned copy of the first run, and the second run itself", len(frame))
 	}

@@ -11,8 +11,10 @@ import (
 // Reader follows the frames after the checkpoint.
 type Reader struct {
 	FrameReader
-	// CopiedHeader replaces the header with its numbers, if the log lacks that.
-	CopiedHeader ShortHeader
+	// CopiedHeaders replace the headers with their numbers, if the log lacks those.
+	CopiedHeaders []ShortHeader
+	// DurableCommitCount is the highest Frame.CountDurableCommits of the headers read so far.
+	DurableCommitCount uint64
 
 	nonce uint64
 	// laterFiles are those that the checkpoint does not use, and that the log has not reached.
@@ -31,7 +33,8 @@ type Commit struct {
 	Locations []segment.Location
 	// FileEnds has the end of the commit's frames in each file.
 	FileEnds []segment.Location
-	// MissingHeader is the location of the header that Reader.CopiedHeader has replaced, or 0.
+	// CopiedHeader is nil, or the block of Reader.CopiedHeaders that has replaced the one at MissingHeader.
+	CopiedHeader  []byte
 	MissingHeader segment.Location
 	// End is the cursor after the commit, without its segment.
 	End Cursor
@@ -81,6 +84,16 @@ func (r *Reader) readNextHeader() (Frame, error) {
 	return header, err
 }
 
+// findCopiedHeader returns the copy of the next header, or nil.
+func (r *Reader) findCopiedHeader() *ShortHeader {
+	for index := range r.CopiedHeaders {
+		if copied := &r.CopiedHeaders[index]; r.isNextFrame(&copied.Frame) {
+			return copied
+		}
+	}
+	return nil
+}
+
 // ReadCommit returns errInvalidFrame at the end of the log.
 func (r *Reader) ReadCommit() (commit Commit, err error) {
 	for endsCommit := false; !endsCommit; {
@@ -96,11 +109,13 @@ func (r *Reader) ReadCommit() (commit Commit, err error) {
 			r.laterFiles = slices.Delete(r.laterFiles, index, index+1)
 		}
 		header, err := r.readNextHeader()
-		if errors.Is(err, ErrInvalidFrame) && r.CopiedHeader.Block != nil && r.isNextFrame(&r.CopiedHeader.Frame) {
-			header, commit.MissingHeader = r.CopiedHeader.Frame, segment.MakeLocation(r.currentFile.Number, r.offset)
+		if copied := r.findCopiedHeader(); copied != nil && errors.Is(err, ErrInvalidFrame) {
+			header, commit.CopiedHeader = copied.Frame, copied.Block
+			commit.MissingHeader = segment.MakeLocation(r.currentFile.Number, r.offset)
 		} else if err != nil {
 			return commit, err
 		}
+		r.DurableCommitCount = max(r.DurableCommitCount, header.CountDurableCommits())
 		commit.Payload, endsCommit = append(commit.Payload, header.payload...), header.endsCommit
 		r.offset += header.getHeaderBytes()
 		for range header.blockCount {
@@ -117,14 +132,15 @@ func (r *Reader) ReadCommit() (commit Commit, err error) {
 	return commit, nil
 }
 
-// SearchLaterFrames returns the highest commit number among the frames after the end of the chain.
-func (r *Reader) SearchLaterFrames() (commitNumber uint64, isFound bool, err error) {
+// SearchLaterFrames raises DurableCommitCount by the frames after the end of the chain.
+func (r *Reader) SearchLaterFrames() (err error) {
 	searchFile := func(file *segment.File, offset uint64) error {
 		for limit := offset + searchAheadBytes; offset < min(limit, r.FrameAreaBytes); offset += codec.BlockSizeBytes {
 			r.readAheadBytes = frameReadAheadBytes
 			header, err := r.readFrame(file, offset, r.nonce)
 			if err == nil && header.frameNumber >= r.FrameNumber {
-				commitNumber, isFound, limit = max(commitNumber, header.commitNumber), true, offset+searchAheadBytes
+				r.DurableCommitCount = max(r.DurableCommitCount, header.CountDurableCommits())
+				limit = offset + searchAheadBytes
 			} else if err != nil && !errors.Is(err, ErrInvalidFrame) {
 				return err
 			}
@@ -140,7 +156,7 @@ func (r *Reader) SearchLaterFrames() (commitNumber uint64, isFound bool, err err
 			err = searchFile(file, 0)
 		}
 	}
-	return commitNumber, isFound, err
+	return err
 }
 
 // searchAheadBytes is how far past the last valid header recovery looks for a later one.

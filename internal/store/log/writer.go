@@ -37,12 +37,16 @@ type Writer struct {
 	buffer, summary []byte
 	// segmentSummary is nil unless it covers all frames of the segment.
 	segmentSummary []byte
+	// previousFrames and previousBuffer are those of the previous EncodeCommit, whose write may be in flight.
+	previousFrames vfs.Vector
+	previousBuffer []byte
 }
 
 // WriteFrames writes payload and runs as one commit, with one write for each segment and each
 // requestBytes. It does not sync. It consumes runs, and returns the segments that it wrote.
 func (w *Writer) WriteFrames(payload []byte, runs []BlockRun, requestBytes int, allocateSegment func() (*segment.Segment, error)) ([]Extent, error) {
 	var extents []Extent
+	clear(w.previousFrames)
 	w.dropFrames()
 	for endsCommit := false; !endsCommit; {
 		if w.needsSegment() {
@@ -55,7 +59,7 @@ func (w *Writer) WriteFrames(payload []byte, runs []BlockRun, requestBytes int, 
 				w.segmentSummary = make([]byte, 0, areaBytes)
 			}
 		}
-		payload, runs = w.bufferFrame(payload, runs, min(getFrameAreaBytes(w.Segment)-w.Offset, maxFrameBytes))
+		payload, runs = w.bufferFrame(payload, runs, min(getFrameAreaBytes(w.Segment)-w.Offset, maxFrameBytes), false)
 		endsCommit = len(payload) == 0 && len(runs) == 0
 		endsExtent := endsCommit || w.needsSegment()
 		if endsExtent || w.framesBytes+maxFrameBytes > MaxWriteBytes {
@@ -74,21 +78,29 @@ func (w *Writer) WriteFrames(payload []byte, runs []BlockRun, requestBytes int, 
 	return extents, nil
 }
 
-// EncodeCommit is WriteFrames without I/O: the caller must write frame, which ends at the cursor,
-// before it uses w again or changes the data of runs. The frame's first buffer is its header. It
-// returns nil and changes nothing unless the commit fits one frame and leaves room in the segment.
-func (w *Writer) EncodeCommit(payload []byte, runs []BlockRun) (frame vfs.Vector) {
+// HasFrameRoom reports whether one frame of sizeBytes is permitted, and leaves room in the segment.
+func (w *Writer) HasFrameRoom(sizeBytes uint64) bool {
+	end := Cursor{Segment: w.Segment, Offset: w.Offset + sizeBytes}
+	return sizeBytes <= maxFrameBytes && !end.needsSegment()
+}
+
+// EncodeCommit is WriteFrames without I/O. It returns a frame that ends at the cursor, and whose first
+// buffer is its header. The caller must write the frame before it changes the data of runs, calls
+// WriteFrames, or encodes the commit after the next. isOverlapping means that the previous commit is
+// not durable yet. Without HasFrameRoom for the commit, EncodeCommit returns nil and changes nothing.
+func (w *Writer) EncodeCommit(payload []byte, runs []BlockRun, isOverlapping bool) (frame vfs.Vector) {
 	headerBytes := uint64(FrameFixedBytes + len(payload) + len(runs)*maxSummaryRunBytes)
 	limitBytes := codec.RoundUp(headerBytes, codec.BlockSizeBytes)
 	for _, run := range runs {
 		limitBytes += uint64(len(run.Data))
 	}
-	end := Cursor{Segment: w.Segment, Offset: w.Offset + limitBytes}
-	if limitBytes > maxFrameBytes || end.needsSegment() {
+	if !w.HasFrameRoom(limitBytes) {
 		return nil
 	}
+	w.frames, w.previousFrames = w.previousFrames, w.frames
+	w.buffer, w.previousBuffer = w.previousBuffer, w.buffer
 	w.dropFrames()
-	if payload, runs = w.bufferFrame(payload, runs, limitBytes); len(payload)+len(runs) > 0 {
+	if payload, runs = w.bufferFrame(payload, runs, limitBytes, isOverlapping); len(payload)+len(runs) > 0 {
 		panic(fmt.Sprintf("limitBytes=%d leaves payloadBytes=%d runCount=%d", limitBytes, len(payload), len(runs)))
 	}
 	w.CommitNumber++
@@ -117,8 +129,11 @@ func (w *Writer) appendData(data []byte) {
 }
 
 // bufferFrame appends a frame of at most limitBytes to w.frames, and returns what did not fit.
-func (w *Writer) bufferFrame(payload []byte, runs []BlockRun, limitBytes uint64) ([]byte, []BlockRun) {
+func (w *Writer) bufferFrame(
+	payload []byte, runs []BlockRun, limitBytes uint64, isOverlapping bool,
+) ([]byte, []BlockRun) {
 	f := Frame{nonce: w.Nonce, frameNumber: w.FrameNumber, commitNumber: w.CommitNumber, summary: w.summary[:0]}
+	f.overlapsPredecessor = isOverlapping
 	f.payload = payload[:min(uint64(len(payload)), limitBytes-FrameFixedBytes)]
 	remainingCount := uint64(0)
 	for _, run := range runs {

@@ -284,7 +284,7 @@
   edits:
     - file: internal/replication/commit.go
       old: "o.isAwaitingCommit, o.committing = false, o.appended"
-      new: "o.isAwaitingCommit, o.committing = false, o.appended\n\t\to.finishCommit()"
+      new: "o.isAwaitingCommit, o.committing = false, o.appended\n\t\to.finishCommit(o.committing, o.replyLimit.committing)"
 - name: confirm-before-durable
   rule: A remote follower confirms only what is durable
   test: TestSeeds
@@ -321,8 +321,8 @@
       old: "e.runDiskWork(func() {},"
       new: "e.scheduler.RunBlocking(func() {},"
     - file: internal/replication/commit.go
-      old: "e.runDiskWork(func() { position"
-      new: "e.scheduler.RunBlocking(func() { position"
+      old: "e.runDiskWork(func() { _, err"
+      new: "e.scheduler.RunBlocking(func() { _, err"
 - name: missing-files-end-the-process
   rule: A node whose store fails for missing files goes on reporting them
   test: TestStoreFailureWithMissingFilesKeepsTheNodeReporting

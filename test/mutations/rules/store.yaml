@@ -87,33 +87,33 @@
   package: ./internal/store
   test: TestFailedDurableWriteFailsTheStore
   edits:
-    - file: internal/store/commit_async.go
-      old: "sizeBytes, extents, err))"
-      new: "sizeBytes, extents, nil))"
+    - file: internal/store/commit_pipeline.go
+      old: "Position(s.durablePosition.Load()), failure"
+      new: "Position(s.durablePosition.Load()), nil"
 - name: frame-copy-not-awaited
   rule: A copied commit waits for both of its writes
   package: ./internal/store
   test: TestCopiedCommitNeedsBothWrites
   edits:
-    - file: internal/store/commit_async.go
-      old: "state.completedCount.Add(1) == 2"
-      new: "state.completedCount.Add(1) == 1"
+    - file: internal/store/commit_pipeline.go
+      old: "c.isWritingCopy || "
+      new: ""
 - name: frame-copy-in-one-slot
   rule: A frame copy does not overwrite its predecessor
   package: ./internal/store
   test: TestNoPowerLossHidesADamagedBlock
   edits:
     - file: internal/store/frame_copy.go
-      old: "commitNumber % frameCopySlotCount *"
-      new: "commitNumber % 1 *"
+      old: "commitNumber%l.slotCount*"
+      new: "commitNumber%1*"
 - name: frame-copy-proves-nothing
   rule: A frame copy proves that the earlier commits were durable
   package: ./internal/store
   test: TestFrameCopyRevealsTheLossOfEarlierCommits
   edits:
     - file: internal/store/recovery.go
-      old: "max(markedCommitNumber, reader.CopiedHeader.GetCommitNumber())"
-      new: "max(markedCommitNumber, 0)"
+      old: "header.CountDurableCommits())"
+      new: "0*header.CountDurableCommits())"
 - name: frame-copy-not-restored
   rule: Recovery writes the blocks that it takes from a frame copy to the log
   package: ./internal/store

@@ -28,7 +28,8 @@ func (f deferringFilesystem) OpenFile(path string) (vfs.File, error) {
 func (f deferringFile) StartDurableWrite(data vfs.Vector, offset int64, done func(error)) {
 	f.writes <- func(err error) {
 		if err == nil {
-			err = errors.Join(f.WriteRange(offset, data...), f.SyncData())
+			syncer := f.File.(vfs.RangeSyncer)
+			err = errors.Join(f.WriteRange(offset, data...), syncer.SyncRange(offset, data.CountBytes()))
 		}
 		done(err)
 	}
@@ -69,21 +70,20 @@ func TestStartedCommitsSurvivePowerLossAcrossSegments(t *testing.T) {
 			positions <- position
 		})
 		if !isStarted {
-			t.Fatal("StartCommit refused a small commit")
-		}
-		var position Position
-		select {
-		case position = <-positions: // It filled a segment.
-		case completeWrite := <-filesystem.writes:
-			completeWrite(nil)
-			if Position(s.durablePosition.Load()) == s.GetPosition() {
-				t.Fatal("the commit is durable before its write and its log mark or frame copy have completed")
+			lastSegment := s.log.writer.Segment
+			commitStore(t, s)
+			if s.log.writer.Segment == lastSegment && s.log.writer.HasFrameRoom(BlockSizeBytes) {
+				t.Fatal("StartCommit refused a small commit that does not fill its segment")
 			}
-			(<-filesystem.writes)(nil)
-			position = <-positions
-			deferredCount++
+			continue
 		}
-		if position != s.GetPosition() {
+		(<-filesystem.writes)(nil)
+		if Position(s.durablePosition.Load()) == s.GetPosition() {
+			t.Fatal("the commit is durable before its write and its log mark or frame copy have completed")
+		}
+		(<-filesystem.writes)(nil)
+		deferredCount++
+		if position := <-positions; position != s.GetPosition() {
 			t.Fatalf("position=%d, expected %d", position, s.GetPosition())
 		}
 	}
