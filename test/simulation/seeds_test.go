@@ -51,7 +51,7 @@ var requiredPaths = []string{
 	"takeover", "takeover across a change of epoch", "fenced holder refused", "client of a held volume refused",
 	"quorum rebuilt", "synchronous reply after an update", "quota checked",
 	"host may answer flushes",
-	"handover from a stopping node", "return to the node", "return to the region",
+	"return to the node", "return to the region",
 	"mirror promoted: node_loss", "mirror promoted: handover", "owner fenced in memory",
 	"resent write waited for its first attempt", "resent write had lost its reply",
 	"resent write inherited by the same node", "resent write inherited by another node",
@@ -61,7 +61,10 @@ var requiredPaths = []string{
 
 // About 1% of the seeds reach each of rarePaths, so the fixed seeds could miss one by chance.
 // A scenario requires each with requirePath, and so does a run of at least minLongSeedCount seeds.
-var rarePaths = []string{"fork decreased", "log: repaired a corrupt block", "write acknowledged beside an unrevoked host"}
+var rarePaths = []string{
+	"fork decreased", "log: repaired a corrupt block", "write acknowledged beside an unrevoked host",
+	"handover from a stopping node",
+}
 
 const minLongSeedCount = 5000
 

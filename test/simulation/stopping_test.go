@@ -42,6 +42,7 @@ func TestStoppingOwnerHandsOverFirst(t *testing.T) {
 	runScenario(t, 2, time.Minute, func(c *scenario) {
 		mirror := c.waitForMirrorCopy()
 		c.restartUnderLoad(c.owner)
+		c.requirePath("handover from a stopping node")
 		if c.requireOnlyHandovers(2); !c.isOwnedBy(mirror) {
 			c.reportFailure("expected the owner %s: %s", mirror.name, describeRecord(c.group.record))
 		}
