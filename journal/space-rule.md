@@ -32,7 +32,7 @@ Two regions that are full of second copies wait for each other: a second copy be
 | The controller permits one node, once none has built a copy for 3 s | Built first. That frees the space of one volume, so the whole cluster built one copy at a time: 92 of 256 volumes were left after 120 s |
 | **The same, for each waiting node** | Chosen. That run finishes about 110 s after its first copy, and evicts 23 second copies of 64 |
 
-A permission covers copies of 1% of the node, and at least one. With only one, small volumes would each wait for a stall, and a run with very slow disks built one copy on each node in 6 s. The figures above are from that version.
+A permission covers copies of 1% of the node, and at least one. With only one, small volumes would each wait for a stall, and a run with very slow disks built one copy on each node in 6 s. The simulated figures on this page are from that version.
 
 A node whose copy has a reservation and is not paused counts as building for a minute without progress, and gets no permission itself. Otherwise a cut link would collect a permission every 3 s, and all of those copies would evict at its return.
 
@@ -40,11 +40,12 @@ A node whose copy has a reservation and is not paused counts as building for a m
 
 | Run | Before | After |
 |---|---|---|
-| Real processes on four cores: 144 volumes of 12 MiB, 9 nodes, a link of 15 MB/s. Volumes that fell to one copy for 3 s | 15 | 0 |
-| The same: seconds from the failure until all are protected | 40 | 39 |
+| Real processes on four cores: 144 volumes of 12 MiB, 9 nodes, a link of 15 MB/s. Volumes that fell to one copy for 3 s | 15 | 0 and 0 |
+| The same: seconds from the failure until all are protected | 40 | 39 and 40 |
 | Simulation, two nodes a region, a link of 600 KiB/s, two seeds: evicted second copies | 1 and 15 | 0 and 0 |
 | The same: seconds from the failover | 65 and 61 | 56 and 56 |
-| Three nodes a region, two seeds: seconds | Unfinished after 120 | 76 and 67, without such an eviction |
+| Simulation, three nodes a region, two seeds: seconds | Unfinished after 120 | 76 and 67, without such an eviction |
+| `TestOutageCycleAtTheDocumentedDiskSize` on two cores, one run each: seconds | 166 | 162 |
 
 The unfinished runs were not traced. Probably the first chunks of all copies queued on the slow link for longer than their sessions' timeouts.
 
@@ -61,6 +62,7 @@ The unfinished runs were not traced. Probably the first chunks of all copies que
 ## What remains
 
 - Writes never wait for a rebuild. The overwrites that witnesses log during an outage still evict second copies, and leave the rebuild little room. The check then applies only the order of the kinds.
+- The random seeds have few groups, and 1 of 3,000 evicted a second copy. The scenarios at the documented size do most of the checking.
 - On nodes that stay at 88%, few copies run at a time, with pauses of about 5 s.
 - Until the cluster has format 5, a node permits itself, since an earlier controller never would.
 - The limits of writes (`growth.go`, `GetLimitBytes`) and the fill at which a verification ends are separate from the rule and the list.

@@ -58,7 +58,8 @@
       new: ""
 - name: new-copy-counts-as-transient
   rule: The controller plans no copy in the space that another has just filled
-  test: TestSecondRemoteCopyGivesItsSpaceToAnotherGroupsSecondCopy
+  package: ./internal/replication
+  test: TestCopiedBytesAreNotReportedAsTransient
   edits:
     - file: internal/replication/transient_space.go
       old: "min(addedBytes, e.countRecentlyCopiedBytes())"
