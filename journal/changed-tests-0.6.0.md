@@ -21,3 +21,13 @@ A model that did not write the change has compared each changed or deleted test 
 | The simulation's holders | They watch the permission, and a paused one does not reconnect | As strict. Only the new mode switches pause a host, and each acknowledgement and record gets one more check |
 | The path "write acknowledged beside an unrevoked host" | It is rare in the random seeds, not required | New in this release. Two scenarios require it |
 | The mutation of `mayBeResent` in `nbd.yaml` | `if false` became `if mayBeResent && false` | The same mutation |
+
+## Backups
+
+The manual's shell recipe is gone, and with it the four tests that ran it. `changed_blocks_test.go` still checks the dirty bitmaps with `nbdinfo`, and `host_test.go` does so through an attachment.
+
+| Deleted test | Replacement | Verdict |
+|---|---|---|
+| `TestIncrementalBackupOfZerosAndResize`, `TestIncrementalBackupChain` | `TestBackupChainRestoresAtEveryKeptPoint` | Stricter: 12 points with trims, zeros, resizes, switchovers and deletions, and a bound on each upload |
+| `TestIncrementalBackupOfPostgres` | `TestBackupOfPostgresSurvivesFaultsAndTheClustersLoss` | It adds faults and a new cluster. It restores only the full backup, so the comparison of an increment's bytes and the bound on its size are now those of the chain's test |
+| `TestBackupRecipeRefusesToBreakItsChain` | None | The rule is gone, since a user names neither snapshots nor files |

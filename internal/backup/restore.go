@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -19,6 +20,8 @@ const (
 	restoreHostName = "epochvol-backup-restore"
 	// maxFillCount bounds the attempts to fill one volume, each of which a failover has interrupted.
 	maxFillCount = 5
+	// finalListingTimeout bounds the listing of the volumes after a failure or an interrupt.
+	finalListingTimeout = 2 * time.Second
 )
 
 // RestoreOptions configures RestoreBackup.
@@ -76,13 +79,32 @@ func (t *Target) RestoreBackup(
 	if err == nil {
 		err = r.fillVolumes(ctx)
 	}
-	if err != nil && r.volumes[0] != nil {
-		return nil, fmt.Errorf("%w\nAn incomplete volume is not served. Repeat the command to continue, "+
-			"or run `epochvol volume delete %s`", cmp.Or(context.Cause(ctx), err), strings.Join(r.names, " "))
-	} else if err != nil {
-		return nil, err
+	if err != nil {
+		return nil, fmt.Errorf("%w%s", cmp.Or(context.Cause(ctx), err), r.describeIncompleteVolumes(ctx))
 	}
 	return cluster.WaitUntilServing(ctx, r.names, nil)
+}
+
+// describeIncompleteVolumes returns the advice for a failed restore, or "" if it has left no incomplete
+// volume. It asks the cluster, since another restore may have completed a volume that is now in use.
+func (r *restore) describeIncompleteVolumes(ctx context.Context) string {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalListingTimeout)
+	defer cancel()
+	const advice = "\nAn incomplete volume is not served. Repeat the command to continue"
+	existing, err := r.cluster.ListExistingVolumes(ctx, r.names)
+	if err != nil {
+		return advice
+	}
+	var names []string
+	for _, volume := range existing {
+		if volume.RestoreSource == r.formatSource(slices.Index(r.names, volume.Name)) {
+			names = append(names, volume.Name)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%s, or run `epochvol volume delete %s`", advice, strings.Join(names, " "))
 }
 
 func (r *restore) chooseNames() error {
