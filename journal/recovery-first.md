@@ -46,6 +46,8 @@ With 12,000 volumes, of which 4,000 are lost together with the active controller
 
 `BenchmarkFailover` is the **model**, with CPU time charged on those five cores. Its nodes report every group each second, so its loop is 98% busy before and after. With 300 nodes, half and the last of the groups took 21.8 and 21.8 s before, and 16.7 and 20.8 s now. With 2,001 nodes, half, 90% and the last now take 23.1, 28.7 and 33.6 s, against a target of 30.
 
+**No run has 300 real nodes.** With 288 on one otherwise idle 32-core virtual machine, `volume create` failed in three runs each of 0.5.0 and of this code, before any fault. Its error was not kept.
+
 ## Observed time
 A tick is due every 100 ms. What it is late beyond 50 ms is lateness, and so is the same excess of the callback that is running. Each timeout that counts against a node omits it. A reply gets its time where it arrives, off the loop.
 
