@@ -139,9 +139,12 @@ func TestPlanCommitsNoChangeOfAGroupThatWasTakenMeanwhile(t *testing.T) {
 	m.runFor(5 * time.Second)
 	m.slowDownSlices(5 * time.Millisecond)
 	c := m.coordinator
-	runModelCommand(m, (*Coordinator).DrainNode, &epochvolv1.DrainNodeRequest{Name: formatModelNode("north", 0)})
-	m.runFor(time.Second)
 	groups := c.ListGroups()
+	c.Nodes[formatModelNode("north", 0)].Record.IsDraining = true
+	m.runFor(time.Second)
+	if slices.ContainsFunc(groups, func(g *clusterstate.Group) bool { return g.IsBusy }) {
+		t.Fatal("the first plan has ended already")
+	}
 	clusterstate.SetBusy(groups, true)
 	m.runFor(5 * time.Second)
 	if index := slices.IndexFunc(groups, func(g *clusterstate.Group) bool { return !g.IsBusy }); index >= 0 {
