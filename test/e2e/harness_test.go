@@ -38,8 +38,9 @@ const (
 )
 
 var (
-	clusterSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerCluster))
-	crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
+	clusterSlots     *slotQueue
+	clusterSlotCount = max(1, runtime.GOMAXPROCS(0)/coresPerCluster)
+	crashPattern     = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
 )
 
 // commandResult is the outcome of a process that has run to its end.
@@ -151,13 +152,6 @@ func markParallel(t *testing.T) {
 	if !*checksTargets {
 		t.Parallel()
 	}
-}
-
-// acquireClusterSlot makes the test parallel, and waits for free cores.
-func acquireClusterSlot(t *testing.T) {
-	markParallel(t)
-	clusterSlots <- struct{}{}
-	t.Cleanup(func() { <-clusterSlots })
 }
 
 // startCluster acquires a cluster slot, and runs `local up` with the flags.

@@ -37,7 +37,12 @@ func buildAndRunTests(m *testing.M) int {
 		fmt.Fprintln(os.Stderr, err)
 		return 1
 	}
-	return m.Run()
+	exitCode, err := runTestsInSlots(m)
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		return 1
+	}
+	return exitCode
 }
 
 func buildBinaries(directory string) error {
