@@ -11,7 +11,7 @@ import (
 // east once the writes that were acknowledged around that call are older than the loss window.
 func (c *testCluster) checkLossWindowAfterFall(bytesPerSecond float64, reduceBandwidth func()) {
 	c.t.Helper()
-	load := c.startLoad(
+	load := c.startIncompressibleLoad(
 		loadgen.VolumeSet{
 			Prefix: "heavy", Count: 16, Region: "east", StandbyRegion: "west", Skew: 0.8,
 			Rate: bytesPerSecond / blockBytes, WorkingSetBytes: 64 * mebibyte,

@@ -36,7 +36,7 @@ func TestOverloadSlowsHeavyWritersAndBoundsTheLag(t *testing.T) {
 	for _, region := range []string{"west", "north"} {
 		c.runLocal("link", "east", region, "--bandwidth", strconv.Itoa(bandwidth))
 	}
-	load := c.startLoad(
+	load := c.startIncompressibleLoad(
 		loadgen.VolumeSet{
 			Prefix: "heavy", Count: 8, Region: "east", StandbyRegion: "west", Skew: 0.8, WorkingSetBytes: 64 * mebibyte,
 			Rate: float64(overloadFactor * bandwidth / blockBytes),
@@ -84,7 +84,7 @@ func TestLagStaysInTheWindowWhenSaturatedLinksLoseMostOfTheirBandwidth(t *testin
 		}
 	}
 	limitLinks(bandwidth)
-	load := c.startLoad(loadgen.VolumeSet{
+	load := c.startIncompressibleLoad(loadgen.VolumeSet{
 		Count: 8, Region: "east", StandbyRegion: "west", Skew: 0.8, WorkingSetBytes: 64 * mebibyte, Rate: float64(3 * bandwidth / blockBytes),
 	})
 	load.runFor(4 * time.Second)

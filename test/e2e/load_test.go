@@ -82,6 +82,12 @@ func (c *testCluster) startLoad(sets ...loadgen.VolumeSet) *testLoad {
 	return c.startLoadWithOptions(loadgen.Options{Sets: sets})
 }
 
+// startIncompressibleLoad is startLoad for a test that sizes its load against a link's bandwidth.
+func (c *testCluster) startIncompressibleLoad(sets ...loadgen.VolumeSet) *testLoad {
+	c.t.Helper()
+	return c.startLoadWithOptions(loadgen.Options{Sets: sets, IsIncompressible: true})
+}
+
 // startLoadWithOptions is startLoad. It sets the cluster, the seed and the history of options.
 func (c *testCluster) startLoadWithOptions(options loadgen.Options) *testLoad {
 	c.t.Helper()

@@ -60,14 +60,16 @@ func TestRandomFaults(t *testing.T) {
 func runFaultSchedule(t *testing.T, seed uint64, expectedFaultCount int) {
 	c := startCluster(t, "--region-timeout", scheduleRegionTimeout.String(), "--node-timeout", scheduleNodeTimeout.String())
 	sets := buildMixedVolumeSets(c.config.Regions)
-	if seed%saturatedSeedInterval == 0 {
+	isSaturated := seed%saturatedSeedInterval == 0
+	if isSaturated {
 		// Acknowledged writes then queue for the links, which puts the loss window to the test.
 		sets = append(sets, loadgen.VolumeSet{Prefix: "heavy", Count: 3, Rate: 3000, WorkingSetBytes: 12 * mebibyte, ConnectionCount: 2})
 		for index, region := range c.config.Regions {
 			c.runLocal("link", region, c.config.Regions[(index+1)%len(c.config.Regions)], "--bandwidth", "3MB")
 		}
 	}
-	s := &faultSchedule{t: t, cluster: c, load: c.startLoad(sets...), random: rand.New(rand.NewPCG(seed, 0))}
+	load := c.startLoadWithOptions(loadgen.Options{Sets: sets, IsIncompressible: isSaturated})
+	s := &faultSchedule{t: t, cluster: c, load: load, random: rand.New(rand.NewPCG(seed, 0))}
 	s.waitUntilHealed()
 	initialModes := s.getModes()
 	for s.faultCount < expectedFaultCount && !t.Failed() {

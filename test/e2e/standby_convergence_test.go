@@ -10,7 +10,7 @@ import (
 func TestRegionResynchronizesUnderMoreLoadThanItsLinkCarries(t *testing.T) {
 	c := startCluster(t, "--region-timeout", "4s")
 	c.runLocal("link", "east", "west", "--bandwidth", "3MB")
-	load := c.startLoad(loadgen.VolumeSet{
+	load := c.startIncompressibleLoad(loadgen.VolumeSet{
 		Prefix: "heavy", Count: 3, Region: "east", StandbyRegion: "west", Rate: 3000, WorkingSetBytes: 12 * mebibyte,
 	})
 	load.injectFault("west", "kill", "west")
