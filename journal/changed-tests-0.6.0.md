@@ -31,3 +31,16 @@ The manual's shell recipe is gone, and with it the four tests that ran it. `chan
 | `TestIncrementalBackupOfZerosAndResize`, `TestIncrementalBackupChain` | `TestBackupChainRestoresAtEveryKeptPoint` | Stricter: 12 points with trims, zeros, resizes, switchovers and deletions, and a bound on each upload |
 | `TestIncrementalBackupOfPostgres` | `TestBackupOfPostgresSurvivesFaultsAndTheClustersLoss` | It adds faults and a new cluster. It restores only the full backup, so the comparison of an increment's bytes and the bound on its size are now those of the chain's test |
 | `TestBackupRecipeRefusesToBreakItsChain` | None | The rule is gone, since a user names neither snapshots nor files |
+
+## The shared uplink and compression
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestLossWindowHoldsThroughBurstsOnASharedUplink` | No longer an expected failure, with more loads and models | Stricter |
+| `TestCompressedSizeDoesNotRevealThatTwoBuffersMatch` | Replaced by `TestSizeDoesNotRevealThatTwoSectionsMatch` | As strict for two groups, in both encodings. One group's writes are now compressed together by design |
+| `TestCompressorBacksOffAndResumes`, and the compression in `TestBacklogOfEitherSideOpensStripes` | Deleted | The backoff and the transport's detection of saturation are gone |
+| `TestBothSidesLearnWhatCompressionSaved` | Each encoding, and the sender's count | Stricter |
+| `TestVolumeStatsShowEachCauseOfDelay` | Random data | As strict |
+| The three tests of `bandwidth_fall_test.go`, the two of slow links in `limits_test.go`, `TestRegionResynchronizesUnderMoreLoadThanItsLinkCarries`, and the saturated seeds of `TestRandomFaults` | None, but their data now shrank by half | Softened: a fall to 1/16 had become one to about 1/9. They now write incompressible data, and pass |
+
+The other end-to-end tests that slow a link or count its bytes already wrote random data. The simulation compresses only in the tests that ask for it.

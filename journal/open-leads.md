@@ -10,6 +10,9 @@ Independent tests of the fixes reported these. Each was seen once without a cont
 | Reports | A failback's new owner lost its disk within a second of the move, while another node of its region was draining. The volume got a new generation and an open report, although no write was missing | No mirror was synchronized yet |
 | Messages | An `attach` that a rebuild has fenced, because its node was down, blames "a takeover or a release" | `ErrFenced` has one text |
 | Slow links | After the links fell to 2 MB/s and a remote node was isolated, one volume answered no write for 46 s behind a write of 32 MiB | Unknown |
+| Slow links | Behind a shared uplink at 1/15 of the load, with bursts, the owner was killed 0.3 to 0.8 s after the fall. One of 14 runs on real processes, with data that shrinks by 4%, lost a write that was 5.6 s old. Its link was busy throughout. In a run with random data, both followers fetched the tail for 3.5 s | The mirror takes a timely standby for late while the dead owner's kernel still sends, as after a pause |
+| Slow links | From the code only: after an owner's crash, a follower reuses nothing of a compressed chunk that has arrived in part. Each stripe can then repeat one chunk | `appendArrivedPages` |
+| Slow links | In the simulation, the standby paused 0.5 s after a fall to 1/16, which is outside the bounds. Its kernel kept half of a shared uplink, and writes stayed in one region for up to 10 s | Nothing resets a session whose follower stores nothing |
 | Returns | Once, all volumes were `protected` with synchronized mirrors only 42 s after their region was `active` | Unknown |
 | Reports | `failover show` timed out once, with a corrupt lost write and a paused holder | `readArchivePage` also calls unreachable holders |
 | Transfers | From the code only: a recovery that fetches a large record may wait behind background transfers from the same source | `hasTurn` has no priorities |
