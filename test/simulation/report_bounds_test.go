@@ -91,8 +91,12 @@ func (e *epochModel) hasOnlyContentChanged(lastRecord *wire.GroupRecord) bool {
 		isUnproven = last.CopyComparison == wire.CopyComparison_COPY_COMPARISON_IMPOSSIBLE && !last.IsLossPossible
 	}
 	// An operator's promotion can precede the recovery of a lost disk.
-	isPromotedAfterLoss := e.report.GetReason() == "promote" && e.group.lostStoreIDs[lastRecord.Owner.StoreId]
-	replacesLostDisk := (e.report.GetReason() == "disk_loss" || isPromotedAfterLoss) &&
+	isOwnerStoreLost := e.group.lostStoreIDs[lastRecord.Owner.StoreId]
+	isPromotedAfterLoss := e.report.GetReason() == "promote" && isOwnerStoreLost
+	// So can the failure of its region. A report with a bound is still compared with the writes.
+	isRegionFailedAfterLoss := e.report.GetReason() == "region_loss" && isOwnerStoreLost &&
+		e.report.AcknowledgedUntilUnixNanoseconds == 0
+	replacesLostDisk := (e.report.GetReason() == "disk_loss" || isPromotedAfterLoss || isRegionFailedAfterLoss) &&
 		e.report.CopyComparison == wire.CopyComparison_COPY_COMPARISON_PENDING
 	return (isUnproven || replacesLostDisk) && e.report.GetIsLossPossible() && e.report.IsComplete
 }

@@ -296,3 +296,35 @@ func TestWitnessFilledFromUncomparedStandbyIsReportedAfterElection(t *testing.T)
 		}
 	})
 }
+
+// The mirror's seal proves the fork, so no write is lost and the report has no time bound. The
+// generation changes only because the copy that the standby should have matched is lost.
+func TestUncomparedStandbyReplacesALostDiskInAFailedRegion(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.callFaultPercent = 0
+		c.commitLocalCopies(1)
+		c.writeBlocks(0)
+		c.returnStandbyUncompared()
+		isRegionFailed := false
+		c.network.isCallLost = func(_ *node, request *wire.NodeRequest) bool {
+			return request.GetVerify() != nil || request.GetSeal() != nil && !isRegionFailed
+		}
+		c.loseOwnerDisk()
+		c.waitUntilTrue("the owner has a new store", func() bool {
+			return c.quorum.leader.coordinator.FindStore(c.group.record.Owner) == nil
+		})
+		c.blockSessions(func(from *endpoint) bool {
+			return (from.node.host.region == east) != (from.remote.node.host.region == east)
+		})
+		c.waitUntilRegionState(east, wire.RegionState_REGION_STATE_FAILED)
+		isRegionFailed = true
+		c.waitUntilEpoch(2)
+		c.requireVolumeGeneration(2)
+		report := c.fetchReport(2)
+		if report.Reason != "region_loss" || report.AcknowledgedUntilTime != nil {
+			c.reportFailure("the report is {%v}, expected region_loss without acknowledged_until_time", report)
+		}
+		c.requireUncomparedReport(2)
+		c.blockSessions(nil)
+	})
+}
