@@ -44,3 +44,14 @@ The manual's shell recipe is gone, and with it the four tests that ran it. `chan
 | The three tests of `bandwidth_fall_test.go`, the two of slow links in `limits_test.go`, `TestRegionResynchronizesUnderMoreLoadThanItsLinkCarries`, and the saturated seeds of `TestRandomFaults` | None, but their data now shrank by half | Softened: a fall to 1/16 had become one to about 1/9. They now write incompressible data, and pass |
 
 The other end-to-end tests that slow a link or count its bytes already wrote random data. The simulation compresses only in the tests that ask for it.
+## Recovery first, and a late controller
+
+No test was deleted.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The tests that read the summary or the metrics | They call from a task | As strict |
+| `TestScrapesShareOneVisitOfTheGroups` | It advances the clock instead of backdating the summary | As strict |
+| The simulation's calls to nodes | A reply is delivered at its arrival, off the loop | As strict, and it matches the controller |
+| The simulation's faults | `late controller` is new | Stricter |
+| `hasOnlyContentChanged` | It also accepts the reason `region_loss`, if the model knows that the owner's store is lost and the report is complete and has no time bound | The check was wrong (seed 7100968). The fork is lossless, and the manual specifies no `acknowledged_until_time` then. A lost write still fails the run, and a report with a bound is still compared. `TestUncomparedStandbyReplacesALostDiskInAFailedRegion` reproduces the seed's case |

@@ -62,7 +62,7 @@ All long jobs share one slice of 10 ms, and the whole queue runs between two sli
 
 - A slice lasts as long as the other callbacks before it, up to 100 ms. Otherwise the polls of a saturated loop would leave a recovery a tenth of it.
 - The last priority gets every tenth slice, since a region can stay blocked, and its retries never end.
-- A plan keeps its placement batch across slices, because a new one sums all groups of each node. It ends early if a node changes, and drops the changes of groups that a recovery has taken.
+- A plan keeps its placement batch across slices, because a new one sums all groups of each node. It ends early if a node changes. It drops the changes of groups that a recovery has taken, and [those that rest on a changed record](bugs/plan-commits-after-changed-records.md).
 - The simulation's fault `late controller` ends a slice at each step.
 
 Three steps are still one callback: a node's report, the start of a pass, and a new leader's snapshot.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/coordinator/health"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -85,5 +86,26 @@ func TestNewControllerPollsTheFollowersBeforeItsFirstAttempt(t *testing.T) {
 		c.network.isCallLost = nil
 		c.electLeader(0)
 		c.requireUnblockedFailover()
+	})
+}
+
+// Only a counted mirror permits a takeover, so a slow one stays counted until its learner has started.
+func TestLateControllerKeepsASlowMirrorUntilItsReplacement(t *testing.T) {
+	runScenario(t, 3, 10*time.Second, func(c *scenario) {
+		c.preemptionPercent, c.callFaultPercent = 0, 0
+		mirror := c.waitUntilMirrorComplete()
+		c.measureCommits(5 * time.Second)
+		slowFaults[health.DiskSlow](c, mirror)
+		c.startWriter(c.connection, 20*time.Millisecond, time.Minute)
+		active := c.quorum.leader.coordinator
+		c.waitUntilTrue("the mirror's node is slow", active.Nodes[mirror.name].IsSlow)
+		c.delayController(900*time.Millisecond, untilEnd)
+		c.waitUntilTrue("another node is the counted mirror", func() bool {
+			counted := c.group.record.FindCountedFollower(wire.Role_ROLE_MIRROR)
+			if counted == nil {
+				c.reportFailure("the record has no counted mirror: %s", describeRecord(c.group.record))
+			}
+			return counted.GetMember().GetNode() != mirror.name
+		})
 	})
 }

@@ -34,8 +34,11 @@ type planPass struct {
 }
 
 // plan is the visit of up to maxPlanGroupCount groups with one placement batch. It can take several
-// slices, and holds no group meanwhile: a recovery or a command that comes first voids its change.
+// slices, and holds no group meanwhile. A change is void if a recovery or a command takes its group
+// first, or if the record of a region or of one of its nodes changes.
 type plan struct {
+	// revision is that of the cache at the start of the plan.
+	revision           int64
 	pass               *planPass
 	placement          *allocation.PlacementBatch
 	changes            []plannedChange
@@ -45,9 +48,9 @@ type plan struct {
 
 type plannedChange struct {
 	group *clusterstate.Group
-	// record is the one that transaction replaces.
-	record      *wire.GroupRecord
-	transaction quorum.Transaction
+	// transaction replaces record with next.
+	record, next *wire.GroupRecord
+	transaction  quorum.Transaction
 }
 
 // isUnchanged reports whether g still has record, and no task changes it.
@@ -113,7 +116,10 @@ func (c *Planner) beginPlan(groups []*clusterstate.Group, pass *planPass, now ti
 		}
 	}
 	c.startInspections(&inspections)
-	return &plan{pass: pass, placement: c.allocator.NewPlacement(now), actionCount: inspections.CountBatches()}
+	return &plan{
+		revision: c.Revision, pass: pass, placement: c.allocator.NewPlacement(now),
+		actionCount: inspections.CountBatches(),
+	}
 }
 
 // planGroup compares g with what it should be, and adds to p the step that closes the difference.
@@ -174,16 +180,31 @@ func (c *Planner) planReportedGroup(g *clusterstate.Group, status *wire.GroupSta
 // addChange reports whether next, the next record of g, is not nil.
 func (p *plan) addChange(g *clusterstate.Group, next *wire.GroupRecord) bool {
 	if next != nil {
-		p.changes = append(p.changes, plannedChange{g, g.Record, clusterstate.CreateGroupPut(next)})
+		p.changes = append(p.changes, plannedChange{g, g.Record, next, clusterstate.CreateGroupPut(next)})
 		p.actionCount++
 	}
 	return next != nil
 }
 
+// hasCurrentInputs reports whether the records of the regions, and of the nodes that records name,
+// are those that p has read. The compare-and-swap of a group's record checks none of them.
+func (c *Planner) hasCurrentInputs(p *plan, records ...*wire.GroupRecord) bool {
+	isNodeChanged := func(name string) bool {
+		if n := c.Nodes[name]; n != nil {
+			return n.Revision > p.revision
+		}
+		return c.NodeRemovalRevision > p.revision
+	}
+	return c.pass == p.pass && !slices.ContainsFunc(records, func(record *wire.GroupRecord) bool {
+		return slices.ContainsFunc(record.ListNodes(), isNodeChanged)
+	})
+}
+
 // finishPlan starts the tasks that carry out p, for the groups that nothing else has taken meanwhile.
 func (c *Planner) finishPlan(p *plan) {
 	c.startSlowOwnerHandovers(slices.DeleteFunc(p.slowOwnerHandovers, func(r *recovery.Attempt) bool {
-		isVoid := !isUnchanged(r.Group, r.Record) || !c.canLeaveSlowOwner(r.Group, c.GetTime())
+		isVoid := !isUnchanged(r.Group, r.Record) || !c.hasCurrentInputs(p, r.Record) ||
+			!c.canLeaveSlowOwner(r.Group, c.GetTime())
 		if isVoid {
 			releaseHandoverSpace([]*recovery.Attempt{r})
 		}
@@ -195,7 +216,7 @@ func (c *Planner) finishPlan(p *plan) {
 	var changed []*clusterstate.Group
 	var transactions []quorum.Transaction
 	for _, change := range p.changes {
-		if isUnchanged(change.group, change.record) {
+		if isUnchanged(change.group, change.record) && c.hasCurrentInputs(p, change.record, change.next) {
 			changed, transactions = append(changed, change.group), append(transactions, change.transaction)
 		}
 	}

@@ -51,8 +51,8 @@
   test: TestPlanCommitsNoChangeOfAGroupThatWasTakenMeanwhile
   edits:
     - file: internal/coordinator/planner/pass.go
-      old: "if isUnchanged(change.group, change.record) {"
-      new: "if true {"
+      old: "if isUnchanged(change.group, change.record) && "
+      new: "if "
 - name: status-omits-command
   rule: A status includes every earlier command
   package: ./internal/coordinator
@@ -100,3 +100,34 @@
     - file: internal/controller/watchdog.go
       old: " && termAge >= minHandoverInterval"
       new: " && termAge >= 0"
+- name: plan-ignores-changed-node
+  rule: A plan commits no change that names a node whose record has changed meanwhile
+  package: ./internal/coordinator
+  test: TestPlanAddsNoFollowerOnANodeThatWasDrainedMeanwhile
+  edits:
+    - file: internal/coordinator/planner/pass.go
+      old: "return n.Revision > p.revision"
+      new: "return false"
+- name: plan-ignores-removed-node
+  rule: A plan commits no change that names a node which was removed meanwhile
+  package: ./internal/coordinator
+  test: TestPlanAddsNoFollowerOnANodeThatWasRemovedMeanwhile
+  edits:
+    - file: internal/coordinator/planner/pass.go
+      old: "return c.NodeRemovalRevision > p.revision"
+      new: "return false"
+- name: plan-ignores-changed-region
+  rule: A plan commits nothing once the record of a region has changed
+  package: ./internal/coordinator
+  test: TestPlanCommitsNothingAfterAChangeOfARegion
+  edits:
+    - file: internal/coordinator/planner/pass.go
+      old: "return c.pass == p.pass && "
+      new: "return "
+- name: lateness-retires-slow-mirror
+  rule: A late controller keeps a slow mirror counted until its learner has started
+  test: TestLateControllerKeepsASlowMirrorUntilItsReplacement
+  edits:
+    - file: internal/coordinator/planner/mirror_replacement.go
+      old: "n.GetReplyAge(p.Now) <"
+      new: "p.Now-n.ReplyTime <"
