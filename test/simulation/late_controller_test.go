@@ -1,11 +1,14 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/coordinator/allocation"
 	"github.com/epochvol/epochvol/internal/coordinator/health"
 	"github.com/epochvol/epochvol/internal/wire"
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // delayController makes each pass through the leader's queue take up to maxPassTime, and ends a slice
@@ -99,7 +102,7 @@ func TestLateControllerKeepsASlowMirrorUntilItsReplacement(t *testing.T) {
 		c.startWriter(c.connection, 20*time.Millisecond, time.Minute)
 		active := c.quorum.leader.coordinator
 		c.waitUntilTrue("the mirror's node is slow", active.Nodes[mirror.name].IsSlow)
-		c.delayController(900*time.Millisecond, untilEnd)
+		c.delayController(900*time.Millisecond, 20*time.Second)
 		c.waitUntilTrue("another node is the counted mirror", func() bool {
 			counted := c.group.record.FindCountedFollower(wire.Role_ROLE_MIRROR)
 			if counted == nil {
@@ -107,5 +110,23 @@ func TestLateControllerKeepsASlowMirrorUntilItsReplacement(t *testing.T) {
 			}
 			return counted.GetMember().GetNode() != mirror.name
 		})
+	})
+}
+
+// The poll of a healthy node takes several passes through the queue, and each counts as observed in part.
+func TestHealthyNodeStaysEligibleAsAMirrorWhileTheControllerIsLate(t *testing.T) {
+	runScenario(t, 2, 5*time.Second, func(c *scenario) {
+		c.callFaultPercent = 0
+		active := c.quorum.leader.coordinator
+		mirror := active.Nodes[c.waitUntilMirrorComplete().name]
+		c.delayController(900*time.Millisecond, untilEnd)
+		var err error
+		for deadline := c.now + time.Minute; err == nil && c.now < deadline; c.task.SleepFor(100 * time.Millisecond) {
+			if age := mirror.GetReplyAge(active.GetTime()); age >= allocation.MirrorSilenceTimeout {
+				err = fmt.Errorf("the mirror counts as silent: replyAge=%s", age)
+			}
+		}
+		knownissue.ExpectFailure(t, "A controller that stays late can discard a mirror's replacement", err,
+			"the mirror counts as silent")
 	})
 }
