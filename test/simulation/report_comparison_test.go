@@ -314,7 +314,7 @@ func TestUncomparedStandbyReplacesALostDiskInAFailedRegion(t *testing.T) {
 			return c.quorum.leader.coordinator.FindStore(c.group.record.Owner) == nil
 		})
 		c.blockSessions(func(from *endpoint) bool {
-			return (from.node.host.region == east) != (from.remote.node.host.region == east)
+			return (from.node.region == east) != (from.remote.node.region == east)
 		})
 		c.waitUntilRegionState(east, wire.RegionState_REGION_STATE_FAILED)
 		isRegionFailed = true
