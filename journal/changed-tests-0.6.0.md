@@ -55,3 +55,14 @@ No test was deleted.
 | The simulation's calls to nodes | A reply is delivered at its arrival, off the loop | As strict, and it matches the controller |
 | The simulation's faults | `late controller` is new | Stricter |
 | `hasOnlyContentChanged` | It also accepts the reason `region_loss`, if the model knows that the owner's store is lost and the report is complete and has no time bound | The check was wrong (seed 7100968). The fork is lossless, and the manual specifies no `acknowledged_until_time` then. A lost write still fails the run, and a report with a bound is still compared. `TestUncomparedStandbyReplacesALostDiskInAFailedRegion` reproduces the seed's case |
+## One rule for space
+
+| Test | Change | Verdict |
+|---|---|---|
+| The tests of `Allocator`, of reservations and of a fetch's space | They call the new interface | The same limits and expected values |
+| `TestOneRemoteCopyAtATimeTakesTheSpaceOfSecondCopies` | Replaced by a test of permissions | The rule is gone. The new test also refuses a copy without a permission |
+| `TestTransientBytesDelayAnEvictionForLimitedTime` | It passes times instead of counting ticks | The same three assertions |
+| The tests of a mirror's eviction | They run the common list, with recent sizes | As strict. The sum of evictable bytes now covers every kind |
+| The changed mutations of `replication.yaml` and `coordinator-placement.yaml` | They follow the moved code | Each keeps its rule and its test |
+| The check of second copies, new in this release | It later exempted a third copy younger than 2 s, and every copy that begins within 3 s of a stall's end | Weaker than its first version, as the permission for several copies requires. The start of a rebuild also counts as a stall's end, and the check ignores nodes with writes or a filler. It still detects an eviction after a restart |
+| `TestRebuildFinishesOnNodesThatAreFullOfSecondCopies`, new in this release | It deletes the filler once nine tenths have a remote copy | Weaker than its first version, whose filler exceeded the documented size. All copies must still finish afterwards |

@@ -52,7 +52,8 @@ package capacity
 // Beside second copies, a first remote copy may fill a node only to 88%, and otherwise waits for
 // other rebuilds to turn those into third copies. Once no node has built a remote copy for 3 s,
 // each waiting node may evict second copies for remote copies of 1% of its space, and at least
-// for one (placement.RebuildStall).
+// for one (placement.RebuildStall). That needs an active controller. A witness that closes a hole in
+// the remote copies does not wait for it.
 //
 // 3% of a node is reserved for standbys and witnesses. Its own volumes therefore stop once they
 // alone take 94%. On a node that other data has filled, witnesses can go on to 94%, and standbys to

@@ -1,12 +1,14 @@
 package replication
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // proveReplacement gives the mirror all that an eviction needs, with heartbeats at the time 0.
@@ -168,4 +170,27 @@ func TestPausedCatchUpIsNotReportedAsAnEviction(t *testing.T) {
 	if !isPaused || isEvicted {
 		t.Errorf("isPaused=%t isEvicted=%t, expected true and false", isPaused, isEvicted)
 	}
+}
+
+// The copy is no candidate while its owner is silent, and becomes one again when that is heard.
+func TestRemoteCopyLeavesSpaceForTheSecondCopyOfASilentOwner(t *testing.T) {
+	m := startTestMirror(t)
+	m.receiveWrites(5, 5)
+	m.changeRecord(func(record *wire.GroupRecord) { record.IsStandbyUnproven = true })
+	m.fillStore(capacity.EvictionLimit)
+	canExceedEvictionLimit := func() bool {
+		m.runMirrorTick(0)
+		usage := m.engine.getSpaceUsage()
+		growthBytes := capacity.LastResortLimit.GetBytes(usage.UsableBytes) - usage.LiveBytes + 1
+		request := capacity.Request{Class: capacity.ClassRemoteCopy, GrowthBytes: int64(growthBytes)}
+		return m.engine.allocator.CanReserve(request, nil)
+	}
+	if m.proveReplacement(); canExceedEvictionLimit() {
+		t.Fatal("the copy is admitted while the owner is heard")
+	}
+	var err error
+	if m.engine.getPeer("owner").hasContact = false; canExceedEvictionLimit() {
+		err = errors.New("the copy is admitted beyond LastResortLimit")
+	}
+	knownissue.ExpectFailure(t, "A node's restart during a rebuild can evict a second copy", err, "is admitted beyond")
 }

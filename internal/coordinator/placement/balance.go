@@ -92,7 +92,8 @@ func (s *departureSearch) canDepart(g *group) bool {
 // relieveNode selects copies that have room elsewhere, until n would be within its region's limit.
 func (s *departureSearch) relieveNode(n *candidate) {
 	fill, limit := s.getFill(n, nil), s.fillLimits[n.record.Region]
-	if !n.IsAvailable || !n.Status.IsFull && fill <= limit+capacity.RebalancingMargin.GetFraction() {
+	hasExcess := fill > limit+capacity.RebalancingMargin.GetFraction()
+	if !n.IsAvailable || !n.Status.IsFull && !hasExcess && !n.isOvercommitted() {
 		n.excessSearchNumber = 0
 		return
 	}
@@ -114,6 +115,13 @@ func (s *departureSearch) relieveNode(n *candidate) {
 	if standbys.GroupCount == 0 && float64(remainingBytes) >= urgentFill*n.getCapacity() {
 		s.selectGroups(n, RoleOwner, isRelieved)
 	}
+}
+
+// isOvercommitted reports whether a first copy on n waits for space that only a departure frees.
+// Owners that return after a takeover can take the space in which that copy was planned.
+func (n *candidate) isOvercommitted() bool {
+	limitBytes := capacity.CopyLimit.GetBytes(n.Status.GetCapacityBytes())
+	return n.Status.GetIsFirstCopyPaused() && n.getAssignedBytes() > int64(limitBytes)
 }
 
 // selectGroups selects groups in which n has role, until isEnough accepts their sum.

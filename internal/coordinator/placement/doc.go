@@ -12,7 +12,8 @@ package placement
 //   - Partners of a node: 8 in its region, and 4 in each other region.
 //   - Fill up to which a node takes new replicas: 70% of its usable space, or 3 points above the
 //     region's mean if that is higher.
-//   - Fill at which standbys start to leave a node: 5 points above that limit.
+//   - Fill at which standbys start to leave a node: 5 points above that limit, or assigned copies
+//     above 88% while a first copy there waits for space.
 //   - Fill that a drain, move or rebuild may reach if no node has room: 88%.
 //
 // Each volume gets the most copies that the available nodes have room for, also during an outage.

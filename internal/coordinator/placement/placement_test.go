@@ -160,3 +160,23 @@ func TestMirrorsOfAnUnavailableOwnerAreNotRebalanced(t *testing.T) {
 		t.Errorf("the departures are %v, expected %d", selected, placement.MaxDepartureCount)
 	}
 }
+
+// west0 is 90% full with its assigned copies, which is less than 5 points above its region's limit.
+func TestNodeWithAPausedFirstCopyIsRelievedBelowTheRebalancingMargin(t *testing.T) {
+	const sizeBytes = capacityBytes / 100
+	for isPaused, expectedCount := range map[bool]int{false: 0, true: 3} {
+		f := newFixture(2)
+		for name, groupCount := range map[string]int{"west0": 90, "west1": 78} {
+			for index := range groupCount {
+				f.addGroup(fmt.Sprint("east", index%2), name, wire.Role_ROLE_STANDBY, sizeBytes)
+			}
+		}
+		f.nodes["west0"].Status.IsFirstCopyPaused = isPaused
+		f.SelectDepartures(time.Second, f)
+		f.measureGroups(sizeBytes, 2*time.Second)
+		f.measureGroups(sizeBytes, 3*time.Second)
+		if selected := f.SelectDepartures(3*time.Second, f); len(selected) != expectedCount {
+			t.Errorf("isPaused=%t: the departures are %v, expected %d", isPaused, selected, expectedCount)
+		}
+	}
+}

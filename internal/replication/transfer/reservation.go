@@ -129,15 +129,22 @@ func (g *Group) estimateHoleBytes(task *eventloop.Task, hole *wire.Hole) (int64,
 	return g.estimateTransferBytes(task, []fetchSpan{{node: g.getRecord().Owner.Node, sequences: sequences}})
 }
 
+// createBackfillRequest lets a witness close a hole in the space of second copies at once, as the
+// missing writes would have. Its group is exposed until then, and synchronous flushes wait. A whole
+// copy of an asynchronous group only substitutes for a standby's first copy, and so waits like that.
+func (g *Group) createBackfillRequest(neededBytes int64) capacity.Request {
+	isUrgent := g.hasWitnessBackfill() && (g.witnessBackfill.start > 0 || g.getRecord().HasSynchronousVolume())
+	return capacity.Request{Class: g.replica.GetCopyClass(), GrowthBytes: neededBytes, MayEvictSecondCopies: isUrgent}
+}
+
 // canReserveBackfillSpace reports whether reserveBackfillSpace would succeed with neededBytes.
 func (g *Group) canReserveBackfillSpace(neededBytes int64) bool {
-	request := capacity.Request{Class: g.replica.GetCopyClass(), GrowthBytes: neededBytes}
-	return g.manager.options.Allocator.CanReserve(request, g.backfill.reservation)
+	return g.manager.options.Allocator.CanReserve(g.createBackfillRequest(neededBytes), g.backfill.reservation)
 }
 
 // reserveBackfillSpace replaces the backfill's reservation by one of sizeBytes, if neededBytes fit.
 func (g *Group) reserveBackfillSpace(neededBytes, sizeBytes int64) (isAdmitted bool) {
-	b, request := &g.backfill, capacity.Request{Class: g.replica.GetCopyClass(), GrowthBytes: neededBytes}
+	b, request := &g.backfill, g.createBackfillRequest(neededBytes)
 	reservation, decision := g.manager.options.Allocator.ReserveBytes(request, sizeBytes, b.reservation)
 	b.reservation = reservation
 	return decision.Verdict == capacity.Admit

@@ -80,3 +80,18 @@
     - file: internal/replication/transfer/reservation.go
       old: "if isUnmeasured(hole) {"
       new: "if false {"
+- name: witness-backfill-awaits-a-permission
+  rule: A witness closes a hole in the space of second copies
+  test: TestWitnessClosesAHoleOnANodeThatIsFullOfSecondCopies
+  edits:
+    - file: internal/replication/transfer/reservation.go
+      old: "MayEvictSecondCopies: isUrgent"
+      new: "MayEvictSecondCopies: isUrgent && false"
+- name: overcommitted-node-keeps-its-groups
+  rule: A node is relieved if its assigned copies leave its first copy no space
+  package: ./internal/coordinator/placement
+  test: TestNodeWithAPausedFirstCopyIsRelievedBelowTheRebalancingMargin
+  edits:
+    - file: internal/coordinator/placement/balance.go
+      old: " && !n.isOvercommitted()"
+      new: ""
