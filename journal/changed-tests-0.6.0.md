@@ -66,3 +66,13 @@ No test was deleted.
 | The changed mutations of `replication.yaml` and `coordinator-placement.yaml` | They follow the moved code | Each keeps its rule and its test |
 | The check of second copies, new in this release | It later exempted a third copy younger than 2 s, and every copy that begins within 3 s of a stall's end | Weaker than its first version, as the permission for several copies requires. The start of a rebuild also counts as a stall's end, and the check ignores nodes with writes or a filler. It still detects an eviction after a restart |
 | `TestRebuildFinishesOnNodesThatAreFullOfSecondCopies`, new in this release | It deletes the filler once nine tenths have a remote copy | Weaker than its first version, whose filler exceeded the documented size. All copies must still finish afterwards |
+## Overlapping commits
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestStartedCommitsSurvivePowerLossAcrossSegments` | `StartCommit` may refuse a commit that fills its segment, and a durable write syncs only its own range | The rule that it starts such a commit on a thread is gone, since its caller does. Any other refusal still fails, and the disk is stricter |
+| The fixtures of store formats 1 to 4 | Each is also raised to format 5, and compared after a power loss | Stricter. No released fixture has changed |
+| `writeFixture` | It may overwrite the fixture of an unreleased format | As strict for released formats, provided that each release raises `releasedFormatVersion` |
+| `TestSmallCommitTakesOneRoundOfWrites`, `TestFrameCopiesOnlyMisalignedData`, `FuzzDecodeSuperblock`, the two tests of `followerCommit` | New parameters and names | The same assertions |
+| The simulation's `ENOSPC` check | It also observes a store's fill when the process ends | It accepts `ENOSPC` for longer, but only from a store that really was full until then |
+| The even random seeds | Their disks have overlapping writes | The same checks, and two more required paths. The odd seeds keep the blocking commits |
