@@ -77,13 +77,44 @@ minio-go's provider for credentials files runs `credential_process` and contacts
 
 **The aim for commit p99 was missed,** by a factor of 3.4 to 4 against 2. The guess that 2 MiB of reads in requests of 256 KiB is harmless was wrong. The likely cause is that one thread of the owner encrypts and sends all replies. The left column adds the backup's own writes to the nodes' disk.
 
-Three changes followed, and **none has been measured on an idle machine:**
+Three changes followed:
 
-- The reads in progress are 256 KiB more than the path needs for 300 MB/s, in requests of 64 KiB. On three shared cores, a fixed 256 KiB made a backup 10 to 30% slower. Its effect on p99 was invisible there, since p99 was 6 to 9 ms without a backup.
+- The reads in progress were 256 KiB more than the path needs for 300 MB/s, in requests of 64 KiB.
 - A directory's files are written back in steps of 1 MiB instead of 8.
-- An export serializes its writes. It had used 62 to 66 CPU seconds against 8 for a verification, probably spinning on the file's lock.
+- An export serializes its writes. It had used 62 to 66 CPU seconds against 8 for a verification, probably spinning on the file's lock. This one is still unmeasured.
 
-The command also sets Go's memory limit to 384 MiB. If p99 still doubles, the owner must send a snapshot's replies at a lower priority than a volume's.
+The command also sets Go's memory limit to 384 MiB.
+
+### The small window missed both aims
+
+An independent test measured the window on the same kind of machine, with 2 GiB, SeaweedFS on tmpfs and 6 s of commits. The two settings alternated:
+
+| Queued reads | Full backup, MB/s | Restore, MB/s | Peak MiB | p99 alone, ms | p99 during backups, ms |
+|---|---|---|---|---|---|
+| 256 KiB | 185; 145; 139 | 319; 332; 346 | 384 | 4.4; 2.0; 2.5 | 5.6; 5.6; 4.3 |
+| 384 KiB | 254; 211; 163 | 336; 280; 306 | 337 | 2.2; 2.5; 2.1 | 5.6; 4.7; 6.1 |
+
+So the window gave up the throughput, and p99 still doubled in three of six runs. **It is 2 MiB again,** in order to meet one aim instead of none. Requests stay at 64 KiB, since they also delay the writes of a volume with a bandwidth limit: by 3 ms at 10 MiB/s, and by 50 ms at 128 KiB/s. That combination has not run on an idle machine. On three shared cores, which bound the rate, it backed 600 MiB up to S3 in 5.6 to 5.9 s and 324 MiB, against 5.2 s with 256 KiB.
+
+A throwaway build varied one cause at a time. Each figure is p99 over 3 s of commits during one backup of 3 GiB to a directory, with the rate after the snapshot. Without a backup, p99 was 1.9 to 3.9 ms, and once 61 ms.
+
+| Case, with 256 KiB unless stated | MB/s | p99, ms |
+|---|---|---|
+| Only creating and deleting snapshots | | 1.8 |
+| To tmpfs | 299; 256 | 4.6; 3.3 |
+| To tmpfs, paced at 300 MB/s | 258; 259; 260 | 2.7; 3.9; 42 |
+| To tmpfs, paced at 100 MB/s | 87 | 2.0 |
+| To tmpfs, with 128 KiB | 202 | 4.0 |
+| The nodes on tmpfs too: unpaced; paced at 300 MB/s | 351; 280 | 3.3; 2.0 |
+| To the nodes' disk | 222; 276 | 38; 4.8 |
+| The same with `O_DIRECT` in steps of 256 KiB: paced; unpaced | 187; 298 | 188; 2.8 |
+| The same with `fdatasync` after each step, paced | 254 | 2.7 |
+| Only deleting gigabytes of backups from the nodes' disk, mounted with `discard` | | 9.9; 13 |
+
+- Snapshots cost nothing. The delay follows the rate of the reads.
+- On the shared disk, every way of writing was slow in one run, and every way was fast in two others. Stalls of the virtual disk thus hide any gain, and the directory's code stays as it is.
+- The script deletes backups while it measures, which by itself raises p99 five times or more on the shared disk.
+- Pacing lowered p99 in two of three comparisons. Pacing with a wide window was not tried, and is the next experiment. The other is a lower priority for a snapshot's reads at the owner.
 
 On three shared cores, a backup of a 64 TiB volume with 65 MiB of data took 5 s and 71 MiB, since NBD needs a request for each 2 GiB. No volume with more than 4 GiB of data was tried.
 

@@ -6,10 +6,10 @@ import (
 )
 
 const (
-	// One thread of the owner sends all replies, so a commit can wait for every read that is in progress.
-	// A backup therefore keeps only queuedReadBytes more in progress than the path needs for
-	// targetBytesPerSecond, and reads in small requests.
-	queuedReadBytes      = 256 << 10
+	// Reads in progress delay the owner's commits. A backup therefore keeps only queuedReadBytes more
+	// in progress than the path needs for targetBytesPerSecond, and reads in small requests. With
+	// 384 KiB or less it stayed below 250 MB/s in most runs (journal/backups.md).
+	queuedReadBytes      = 2 << 20
 	targetBytesPerSecond = 300e6
 	readBlockCount       = 16
 	// minReadBytes is what a smaller read counts as.

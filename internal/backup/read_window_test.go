@@ -19,10 +19,10 @@ func TestReadWindowFollowsThePathAndNotTheQueue(t *testing.T) {
 		}
 	}
 	recordLatencies(10*time.Second, 4)
-	expectReadCount("after the wait for a connection", 4)
+	expectReadCount("after the wait for a connection", 32)
 	recordLatencies(time.Millisecond, 1)
 	recordLatencies(50*time.Millisecond, 1000)
-	expectReadCount("at a busy owner", 8)
+	expectReadCount("at a busy owner", 36)
 	window.clearSamples()
 	recordLatencies(80*time.Millisecond, minLatencySampleCount)
 	expectReadCount("in another region", 256)
