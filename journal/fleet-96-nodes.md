@@ -44,3 +44,20 @@ The machines mostly wait, and the CPU profile is flat: TLS 16%, engine loop 16%,
 Percentiles of 36 generators cannot be merged, and a class's total hides which volumes fell behind. `bench --volume-samples` therefore gives each volume's nodes, bytes and latency buckets every 5 s, and `scripts/fleet report` adds them up by class and by node. The prototype printed them into the log, and read the placement with a separate sampler.
 
 The report's "Sent" was that of the busiest interface, which on those machines was loopback. It now omits loopback, and adds packets.
+
+## One machine after the first changes
+
+`scripts/benchmark mix` on an otherwise idle 32-core virtual machine: six nodes, 4,000 volumes, tmpfs, stores 52% full, three alternating runs of 10 s. 91135aa2 has [flushes that the host answers](host-flushes.md), [overlapping commits](overlapping-commits.md) and [compression](compression.md), whose entries give each one's own gain. It has not run on the fleet.
+
+| | 0.5.0 | 91135aa2 |
+|---|---|---|
+| Saturated: blocks/s | 191,000 to 197,000 | 212,000 to 223,000 |
+| CPU, µs a block | 83 to 84 | 80 to 83 |
+| Commit p50 / p99, ms | 65 to 66 / 95 to 103 | 45 to 47 / 94 to 102 |
+| Steal, % | 1.9 to 5.5 | 0.2 to 1.8 |
+| 100,000 blocks/s from idle: commit p50 / p99, ms | 2.2 to 2.6 / 330 to 334 | 1.9 to 2.1 / 334 to 346 |
+| CPU, µs a block | 99 to 103 | **106 to 107** |
+| Disk bytes a block | 17,600 to 17,900 | **20,600 to 20,900** |
+| WAN bytes a block | 4,240 | 2,220 |
+
+The higher steal of 0.5.0's runs explains part of the saturated gain: the two runs with equal steal differ by 8%. Below saturation a block costs 6% more CPU time and 17% more disk bytes. The p99 from idle is unchanged, since it waits for the budget.

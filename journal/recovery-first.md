@@ -46,6 +46,15 @@ With 12,000 volumes, of which 4,000 are lost together with the active controller
 
 `BenchmarkFailover` is the **model**, with CPU time charged on those five cores. Its nodes report every group each second, so its loop is 98% busy before and after. With 300 nodes, half and the last of the groups took 21.8 and 21.8 s before, and 16.7 and 20.8 s now. With 2,001 nodes, half, 90% and the last now take 23.1, 28.7 and 33.6 s, against a target of 30.
 
+On an otherwise idle 32-core virtual machine, with six nodes, scrapes and the active controller lost, in three alternating runs that each ended after 45 s:
+
+| | Half | 90% | Last | Failed batches | Resignations |
+|---|---|---|---|---|---|
+| 0.5.0 | Over 45; 22.8; over 45 | The same | Over 45; 30.9; over 45 | 44; 0; 38 | 1; 1; 2 |
+| fe046c2e | 15.4; 14.9; 15.8 | 18.7; 17.2; 17.5 | 18.7; 17.9; 17.5 | 0 | 0 |
+
+The first `status` of each run spans the election, and took 4.0 to 4.9 s with either. Later ones took up to 11.2 s before, and 1.2 s now.
+
 **No run has 300 real nodes.** With 288 on one otherwise idle 32-core virtual machine, `volume create` failed in three runs each of 0.5.0 and of this code, before any fault. Its error was not kept.
 
 ## Observed time

@@ -44,3 +44,10 @@ checks the evicted replica in every run.
 CI took 26 minutes on 32 cores. The simulation has one thread, but ran a second time under the race detector. It now runs once, with every seed, and the linters and packages run beside the tests. One run on 29 shared cores took 16 minutes, of which `test/e2e` took 15. More clusters at once were not tried, since their timeouts are real.
 
 `--quick` first took 192 s on four cores. It now also skips three fleet models and shortens the store's sweeps. The quorum's tests, which mostly wait, take 146 s.
+
+## Longest first
+
+With 0.6.0's features, one run on a machine with a load average of up to 130 showed two tails.
+
+- `TestFleetStaysEvenThroughFailoverAndFailback` takes 59 s, and had not ended after 23 minutes under the race detector, by when its package used 48 GB. The coordinator's model has one thread, like the simulation, so it now runs without the detector. The controller's tests and the end-to-end tests still run the coordinator under it.
+- 45 end-to-end tests take a minute or more, the longest 260 s. They started in the order of their files. A free slot now goes to the waiting test with the longest recorded duration.
