@@ -52,7 +52,7 @@ func (o *owner) isDraining() bool {
 	}
 	now := o.engine.getTime()
 	isDelivering := func(s *stream) bool {
-		return s != nil && s.isFlowing() && s.peer.sender.flow.GetSilence(now) < flow.StallTimeout
+		return s != nil && s.isFlowing() && !s.peer.sender.flow.IsStalled(now)
 	}
 	if o.confirmed == o.durable && now-o.progressTime >= tickInterval {
 		return false // The rest waits for a slow disk, and no remote follower has a part of it.

@@ -247,6 +247,7 @@ func (l *Link) RecordConfirmation(
 	oldest, newest := l.batches[0], l.batches[batchCount-1]
 	l.region.uplink.meter.recordConfirmation(l.batches[:batchCount], l.confirmedBytes, unitLog, path.RoundTrip)
 	l.region.uplink.wireMeter.recordConfirmation(l.batches[:batchCount], l.confirmedBytes, unitWire, path.RoundTrip)
+	l.region.uplink.confirmationTime = now
 	l.removeSavedBytes(l.batches[:batchCount])
 	l.batches = l.batches[batchCount:]
 	inFlightBytes := l.GetSentBytes() - confirmedBytes

@@ -1,6 +1,9 @@
 package flow
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A node's links to all other regions may share one bottleneck, its uplink. The loss window then
 // has time to carry each exposed byte once. A duplicate is log that the witness gets although the
@@ -38,6 +41,8 @@ type uplinkState struct {
 	duplicateBytes uint64
 	// meter counts log bytes. wireMeter counts them after compression, and so holds for any data.
 	meter, wireMeter deliveryMeter
+	// confirmationTime is when a link of the region last confirmed a batch.
+	confirmationTime time.Duration
 }
 
 // duplicate is a part of the batch that follows the session's first startBytes.
@@ -119,6 +124,21 @@ func (l *Link) CanAcknowledgeBesideDuplicates(writeBytes uint64, isDuplicate boo
 		}
 	}
 	return !isDuplicate && l.region.uplink.duplicateBytes == 0 || isTimely(l.region)
+}
+
+// IsStalled reports whether the link has been silent for StallTimeout, and no queue explains that.
+// One does while any remote region is confirming batches that precede the link's oldest.
+func (l *Link) IsStalled(now time.Duration) bool {
+	if l.GetSilence(now) < StallTimeout {
+		return false
+	}
+	sendTime := now - l.getOldestBatchAge(now)
+	isDeliveringEarlierBatches := func(r *Region) bool {
+		isDelivering := !r.uplink.isLocal && now-r.uplink.confirmationTime < StallTimeout
+		return isDelivering && r.confirmedSendTime <= sendTime
+	}
+	return !isDeliveringEarlierBatches(l.region) &&
+		!slices.ContainsFunc(l.region.otherRegions, isDeliveringEarlierBatches)
 }
 
 // uplinkLoad is the sum over a set of remote regions.
