@@ -36,7 +36,7 @@ Independent tests of the fixes reported these. Each was seen once without a cont
 | Discards | From the code only: a mirror's eviction and a permanent witness's unpinning count a [delayed heartbeat](bugs/witness-discards-on-delayed-proof.md) from its arrival | They need no lease from the standby |
 | Loss window | From the code only: if both remote followers are in one region and only the first one's path is slow, the second gets a crashed owner's tail late | [No duplicate within a region](tail-duplicates.md#not-covered) |
 | Loss window | From the code only: dozens of groups that each have at most 128 KiB waiting for their mirror all count as answered after a restart of both nodes, and can take the link from answered writes | [The limit for bursts](bugs/restart-of-both-nodes-during-bursts.md) exempts them |
-| Loss window | One seed of `-all-interruptions` has a lag of 5.35 s, also in 0.5.0: forty volumes on two links, and a restart of both nodes 2.5 s after the fall | The mirror's offer, which has no report of held replies, arrives 2 ms before the owner's. The followers then read held records |
+| Loss window | From the code only: if the owner and its mirror crash together, and the owner restarts more than about 0.2 s later than the mirror, the followers read held records first | The mirror's offer has [no report of held replies](shared-uplink.md#a-restart-of-both-nodes) |
 | Loss window | From the code only: a standby's link that falls a second time, late in its fetch, leaves the witness too little time, also after the new owner's start | `missesDeadline` uses the mean rate |
 | Scrub | From the code only: an overwritten, corrupt block of an outdated copy still raises the alert while the owner is unreachable | [Only the owner's answer excuses it](bugs/scrub-counts-discarded-versions.md) |
 | Logs | Once, a request that waited 4 s for `--max-iops` or `--max-bandwidth` logged no `slow NBD request`. The runbook then advises a search for retransmissions | Unknown |

@@ -80,13 +80,49 @@ A new owner had two further duplicates. It sent unanswered records to one region
 
 `-all-interruptions` then had one new failure in its 636 cases: a false breach after a restart. While a confirmed write waited for the slower follower, the owner reported no held reply, so 60 unanswered records counted as answered. The report now begins behind the confirmed write.
 
+## A second sweep
+It traced each record that left east as new, repeated or held. It had all eight loads, Queue, Equal and 3:1, a fault 0, 0.5, 1.5 or 2.5 s after the fall, and two seeds: 192 runs for each fault.
+
+| Fault | Runs above 5 s before, and the worst | Afterwards |
+|---|---|---|
+| SIGTERM | 7, 5.9 s | @TERM@ |
+| Restart | 3, 6.9 s | 0, 4.9 s |
+| Pause | 19, 9.3 s | Not fixed |
+
+### SIGTERM
+In one queue, a link is silent for over 1 s behind the other links' batches. Its groups' drain ended, the seal discarded their queued log, and the new owner sent it again. A link now counts as stalled only if no remote region is confirming earlier batches (`Link.IsStalled`). That alone lowered the ten worst runs from 4.8 to 5.9 s to 2.7 to 4.2 s.
+
+### A restart
+The new owner sent the witness a window before the standby's first report. That lowered the standby's rate, the standby looked late, and the witness got 2.2 MB at once. The inherited log now follows the running owner's rule: a probe, one window, and a verdict at the sum of both rates.
+
+| Version | Result |
+|---|---|
+| The rule, with the margin of a seventh in its verdict | The two worst runs: 5.1 and 6.3 s. A full budget has less slack than that margin |
+| No margin, and then a seventh in the standby's favor | 4.8 and 6.7 s, then 4.8 and 5.8 s. The inherited lag was overstated, so 1 s is now allowed for it |
+| That allowance | One uplink held, but 10 restarts beside a slow standby's link took up to 6.1 s. The witness never looked sufficient: 2.1 of the 4.6 MB that it seemed to need had no reply |
+| Those bytes do not count | Still 6.1 s. The older wait for a timely fetch stopped the stream for 0.3 s after its probe, whose rate decayed meanwhile |
+| The rule replaces that wait for a witness | Both kinds held |
+| The allowance also extends the time for a probe | Bursts and a restart after 1.5 s: 5.6 s instead of 4.5. Not kept |
+| A probe's size omits the bytes without a reply | A standby at 550 KB/s: 5.3 s instead of 3.9, since two batches understate the witness's rate. Not kept |
+
+With two links, the mirror also took one region for late while the other's fetch had the uplink. A region's sample now begins after the other's last delivery, since that one defers duplicates until then anyway.
+
+The probe costs slack, since it no longer waits for a verdict. Bursts with a restart after 0.5 s take 4.9 s instead of 4.4.
+
+### A restart of both nodes
+On separate links, one seed took 5.3 s. The followers tried to reach the silent owner every 0.5 s, but a restarted mirror without a report of held replies waits only 0.3 s. Its offer came 0.1 s before the owner's, and the followers requested 2.4 MB, held records included. They now try at each tick within the loss window, and that seed takes 3.6 s.
+
 ## What remains
 | Case | Cause, from traces |
 |---|---|
-| A pause, with equal shares: up to 8 s | The mirror counts a paused owner's log 1.5 times, so a timely standby looks late, and that verdict is final |
-| A pause, with one queue: up to 8 s | The mirror's replies take the link before the last answered record. With two links, the held records' wait probably ends too early, since it is sized for one |
-| SIGTERM, with one queue and two links: up to 5.7 s | One group moves while its log is still queued. Its drain probably ends because the link is silent for 1 s behind the other's bytes |
-| A restart after 2.5 s, with forty volumes on two links: 5.2 s in 2 of 5 seeds | The new owner sends to one region while the other's fetch is almost late |
+| A pause, with Equal or 3:1: up to 10 s | The owner's kernel still sends the witness's probe, which lowers the standby's rate by a third, and the standby's remaining log counts 1.5 times. The mirror's verdict is final, and the witness requests 1.6 MB at once |
+| A pause, with one queue: up to 8 s | A log session is idle for 0.25 s behind the others, so its follower fetches what the owner's kernel still holds |
+| A crash on real processes | The dead owner's kernel can keep sending, as after a pause. The simulation discards its buffers, also before a restart |
+| A restart of both nodes, with one queue and two links: 5.1 s in one seed | One follower fetched 0.6 MB of held records from the mirror, although the owner's report had arrived first. The reason was not found |
+
+**A prototype for the pause.** The commit "Prototype a reset of a silent owner's log session" lets a follower close that session when it accepts the mirror's offer. The owner's kernel then drops its buffers, and a pause becomes a crash. The 27 runs above 4.7 s, of up to 9.3 s, fell to at most 4.98 s, and 22 of them to at most 4.5 s. It could delete the factor 1.5, the fetch's wait and the seal's.
+
+It was not kept. The simulation's reset recalls every queued byte, but a real one discards what a router and the stripes' reorder buffers hold. That was [2 s of a slow link](bugs/fetch-duplicates-silent-owners-log.md) in one trace, and needs no shared uplink. A short pause would also cost a new session. The next step is to measure both on real processes, and to let the follower keep the records of incomplete batches.
 
 A mirror cannot use the owner's rule as it is. The witness's fetch has 256 KiB in flight for each node and reports no progress, so a trial would cost about 0.9 s, on top of 4.3. It needs a report of the duplicates' progress, and a window at the holder.
 

@@ -33,8 +33,8 @@ package replication
 // writes do not wait for it: they are offered to the remote follower whose link's budget has
 // admitted them, which is usually the standby. The other one gets the offer if the first reports no
 // copy within 0.3 s, or once its measured rate would miss the loss window, and after 4 s at the
-// latest. Until then, that duplicate waits for its region's own offers. Until a seal, the followers
-// keep those writes only in memory.
+// latest. Until then, that duplicate waits for its region's own offers, and the rate is measured only
+// after those. Until a seal, the followers keep those writes only in memory.
 //
 // Node: offers the unconfirmed writes
 //   - A stopped owner, and its sealed mirror: After 0.3 s.

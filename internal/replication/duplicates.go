@@ -16,8 +16,10 @@ func (s *stream) isDuplicate(now time.Duration) bool {
 	if s != o.witness || s.isFullWitness() || !standby.isReceiving(now) {
 		return false
 	}
-	// mustYieldToTailFetch decides until a new owner has the standby's first confirmation.
-	isNextForStandby := standby.hasConfirmation && standby.position >= o.confirmed
+	isNextForStandby := standby.position >= o.confirmed
+	if !standby.hasConfirmation {
+		isNextForStandby = o.confirmed < o.fork // The standby first confirms at the end of its tail's fetch.
+	}
 	return isNextForStandby && standby.peer.record.GetRegion() != s.peer.record.GetRegion()
 }
 
@@ -29,13 +31,30 @@ func (o *owner) getStandbyRegionLag(now time.Duration) time.Duration {
 	return max(o.getLag(now), o.standby.peer.sender.regionBacklog.GetStandbyAge())
 }
 
+// countUnansweredBytes returns the part of the stream's exposed bytes that is inherited and has no reply.
+func (s *stream) countUnansweredBytes() uint64 {
+	o := s.owner
+	start := max(o.getUrgentEnd(), o.confirmed)
+	if s.share.ExposedBytes == 0 || start >= o.acknowledged {
+		return 0
+	}
+	return min(o.countBytesBetween(start, o.acknowledged), s.share.ExposedBytes)
+}
+
 // isDuplicateWithheld reports whether the stream's records could make exposed writes late.
 func (s *stream) isDuplicateWithheld(now time.Duration) bool {
 	if !s.isDuplicate(now) {
 		return false
 	}
-	o := s.owner
-	return !s.peer.sender.flow.CanSendDuplicate(o.standby.peer.sender.flow, o.getStandbyRegionLag(now), now)
+	o, link := s.owner, s.peer.sender.flow
+	lag := o.getStandbyRegionLag(now)
+	progress := o.engine.findTailFetchProgress(o.standby.peer.record.GetRegion(), now)
+	if progress == nil {
+		isStandbyLate := func() bool { return o.standby.peer.sender.flow.MissesDeadline(link, lag, now) }
+		return !link.CanSendDuplicate(isStandbyLate, lag, 0, now)
+	}
+	isStandbyLate := func() bool { return progress.needsDuplicates(now + LossWindow - lag) }
+	return !link.CanSendDuplicate(isStandbyLate, lag, maxInheritedLagError, now)
 }
 
 // appendWitnessEntries is appendEntries for a witness's stream.

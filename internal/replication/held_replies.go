@@ -126,8 +126,8 @@ func (s *stream) mustYieldToTailFetch(now time.Duration) bool {
 	}
 	recipient := o.findInheritedLogRecipient(now)
 	isDuplicate := recipient != nil && recipient != s && recipient.peer.record.GetRegion() != s.peer.record.GetRegion()
-	if isDuplicate && o.isTailFetchTimely(recipient.peer.record.GetRegion(), now) {
-		return true
+	if isDuplicate && o.isTailFetchTimely(recipient.peer.record.GetRegion(), now) && !s.isDuplicate(now) {
+		return true // Otherwise isDuplicateWithheld decides, whose probe must not wait for this verdict.
 	}
 	if isUnanswered := s.position >= o.getUrgentEnd(); isUnanswered && o.isAnyTailFetchTimely(now) {
 		return true

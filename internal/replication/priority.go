@@ -13,7 +13,7 @@ import (
 func (e *Engine) updateRegionBacklogs(now time.Duration) {
 	e.admission.flow.RecordTick(e.region, now)
 	e.detectCongestedRegions(now)
-	backlogs := map[string]flow.RegionBacklog{}
+	backlogs, unansweredBytes := map[string]flow.RegionBacklog{}, map[string]uint64{}
 	for _, p := range e.peerList {
 		p.sender.carriesStandbyLog = false
 	}
@@ -25,6 +25,9 @@ func (e *Engine) updateRegionBacklogs(now time.Duration) {
 			s.enqueueStream() // A deferred stream has left its sender's queue.
 		}
 		for _, s := range [...]*stream{o.standby, o.witness} {
+			if s != nil && o.confirmed < o.fork {
+				unansweredBytes[s.peer.record.GetRegion()] += s.countUnansweredBytes()
+			}
 			if s.isDelivering(now) && s.share.ExposedBytes > 0 {
 				region := s.peer.record.GetRegion()
 				backlogs[region] = backlogs[region].AddGroup(o.getLag(now), s == o.standby)
@@ -33,6 +36,7 @@ func (e *Engine) updateRegionBacklogs(now time.Duration) {
 	}
 	for _, p := range e.peerList {
 		p.sender.regionBacklog = backlogs[p.record.GetRegion()]
+		p.sender.flow.SetUnansweredBytes(unansweredBytes[p.record.GetRegion()])
 	}
 }
 

@@ -256,7 +256,7 @@ func (e *Engine) applyTailReply(l *link, reply *wire.TailList) {
 		return
 	}
 	if reply.Progress != nil {
-		e.applyTailProgress(l.peer.name, reply.Progress)
+		e.applyTailProgress(l.peer.name, reply.Progress, e.getTime())
 		return
 	}
 	for _, id := range reply.FetchingGroupIds {

@@ -20,14 +20,13 @@ import (
 // A bulk session carries no heartbeat, so the unregistered node does not count as live.
 
 // connectToSilentOwners opens a bulk session to each silent remote owner that this node follows,
-// and to its mirrors.
+// and to its mirrors. Within the loss window it tries at each tick, so that a restarted owner's
+// report of held replies precedes the offer of a mirror that has lost it (offerStoredTail).
 func (e *Engine) connectToSilentOwners(now time.Duration) {
-	if e.tickCount%offerTickCount != 0 {
-		return
-	}
 	for _, p := range e.peerList {
 		isSilent := p.record != nil && p.isRemote() && p.getSilence(now) > tailSilenceTimeout
-		if !isSilent {
+		isDue := p.getSilence(now) < LossWindow || e.tickCount%offerTickCount == 0
+		if !isSilent || !isDue {
 			continue
 		}
 		for _, name := range e.getRoleIndex().tailHolders[p.name] {

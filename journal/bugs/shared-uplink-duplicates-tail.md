@@ -1,6 +1,6 @@
 # Unconfirmed writes cross a shared uplink twice
 
-**Fixed for a running owner,** and [partly for one that stops](../shared-uplink.md#what-remains). **Found by** the simulation, during [the fix of a withheld tail](../tail-duplicates.md). A shaping proxy later showed it on real processes, which lost writes that were 5.2 s old.
+**Fixed for an owner that runs or gets SIGTERM,** and [partly for one that stops otherwise](../shared-uplink.md#what-remains). **Found by** the simulation, during [the fix of a withheld tail](../tail-duplicates.md). A shaping proxy later showed it on real processes, which lost writes that were 5.2 s old.
 
 **Symptom.** The links to both other regions have one queue, which falls to 1/16 of the load. Writes then stay in one region for up to 9 s. The first report blamed the owner's failure, but bursts suffice without one.
 

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"sync"
 	"testing"
 	"time"
 
@@ -75,12 +74,19 @@ func TestLossWindowHoldsThroughARestartOnAFairUplink(t *testing.T) {
 	}
 }
 
+// A link is silent for over 1 s behind the other links' batches, which must not end its groups' drain.
+func TestLossWindowHoldsThroughATerminationOnASharedUplink(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		load := slowLinkLoads["four volumes on two links"]
+		c.requireLagWithinLossWindow(t, c.interruptOnSharedUplink(load, "termination", 500*time.Millisecond))
+	})
+}
+
 // After a pause, the mirror takes the standby for late, and the witness fetches what the owner's kernel
-// is still sending. After SIGTERM, a drain ends early, because a link is silent behind the other's queue.
+// is still sending.
 func TestLossWindowHoldsIfTheOwnerStopsOnASharedUplink(t *testing.T) {
 	t.Parallel()
 	var worstLag time.Duration
-	var mutex sync.Mutex
 	t.Cleanup(func() {
 		var err error
 		if worstLag > lossWindow {
@@ -89,24 +95,14 @@ func TestLossWindowHoldsIfTheOwnerStopsOnASharedUplink(t *testing.T) {
 		knownissue.ExpectFailure(t, "A write can exceed the loss window if its owner stops behind a slow shared uplink",
 			err, `a write was in one region for ([5-9]|10)\.`)
 	})
-	const delay = 500 * time.Millisecond
-	for name, interruptOwner := range map[string]func(*scenario) []*connection{
-		"pause": func(c *scenario) []*connection { return c.interruptOnFairUplink("forty volumes", "pause", delay) },
-		"termination": func(c *scenario) []*connection {
-			return c.interruptOnSharedUplink(slowLinkLoads["four volumes on two links"], "termination", delay)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, 2, time.Minute, func(c *scenario) {
-				connections := interruptOwner(c)
-				c.markRegionImpaired(east, 3*lossWindow) // This test reports the lag itself.
-				lag := c.measureWorstLag(connections, 2*lossWindow)
-				t.Logf("worstLag=%s", lag)
-				mutex.Lock()
-				defer mutex.Unlock()
-				worstLag = max(worstLag, lag)
-				c.network.wanBytesPerSecond = 0
-			})
+	t.Run("pause", func(t *testing.T) {
+		runScenario(t, 2, time.Minute, func(c *scenario) {
+			connections := c.interruptOnFairUplink("forty volumes", "pause", 500*time.Millisecond)
+			c.markRegionImpaired(east, 3*lossWindow) // This test reports the lag itself.
+			lag := c.measureWorstLag(connections, 2*lossWindow)
+			t.Logf("worstLag=%s", lag)
+			worstLag = max(worstLag, lag)
+			c.network.wanBytesPerSecond = 0
 		})
-	}
+	})
 }

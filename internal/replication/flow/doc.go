@@ -47,6 +47,7 @@ package flow
 //   - The witness's region alone delivers the exposed writes within 4.16 s at its measured rate.
 //   - The standby's region will miss the loss window at the sum of both measured rates.
 //
+// The same holds for a new owner's inherited log, while the standby fetches it as a tail.
 // Beside duplicates, an early reply needs the first case, or a region that needs at most 1 s.
 
 // # Guaranteed bandwidth

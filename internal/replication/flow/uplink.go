@@ -29,8 +29,8 @@ const (
 	maxProbeLag = 2 * time.Second
 	// A probe has MinWindowBytes, or the standby's backlog divided by probeDivisor if that is more.
 	probeDivisor = 32
-	// The standby's sessions get at least 1/maxShareFactor of a shared bottleneck.
-	maxShareFactor = 5
+	// MaxShareFactor is the largest ratio of a shared bottleneck to what the standby's sessions get.
+	MaxShareFactor = 5
 )
 
 // uplinkState is a region's state for this file's rule.
@@ -41,6 +41,8 @@ type uplinkState struct {
 	duplicateBytes uint64
 	// meter counts log bytes. wireMeter counts them after compression, and so holds for any data.
 	meter, wireMeter deliveryMeter
+	// unansweredBytes is the last argument of SetUnansweredBytes.
+	unansweredBytes uint64
 	// confirmationTime is when a link of the region last confirmed a batch.
 	confirmationTime time.Duration
 }
@@ -56,6 +58,10 @@ func (n *Node) RecordTick(homeRegion string, now time.Duration) {
 		region.uplink.wireMeter.addMark(now)
 	}
 }
+
+// SetUnansweredBytes states how many exposed bytes of the link's region are inherited writes without a reply.
+// They follow the answered ones, and have no deadline.
+func (l *Link) SetUnansweredBytes(byteCount uint64) { l.region.uplink.unansweredBytes = byteCount }
 
 // RecordDuplicate notes that the link's next batch has a duplicate of byteCount bytes.
 func (l *Link) RecordDuplicate(byteCount uint64, lag, now time.Duration) {
@@ -77,8 +83,10 @@ func (l *Link) dropFinishedDuplicates() {
 	}
 }
 
-// CanSendDuplicate reports whether the link may send log that the link standby is sending too.
-func (l *Link) CanSendDuplicate(standby *Link, lag, now time.Duration) bool {
+// CanSendDuplicate reports whether the link may send log that the standby is receiving too.
+// isStandbyLate must count the bandwidth that the duplicates have used, as MissesDeadline does.
+// lag may be too high by lagError.
+func (l *Link) CanSendDuplicate(isStandbyLate func() bool, lag, lagError, now time.Duration) bool {
 	r, meter := l.region, &l.region.uplink.meter
 	others := r.sumOtherRegions()
 	probeBytes := max(MinWindowBytes, others.backlogBytes/probeDivisor)
@@ -92,8 +100,13 @@ func (l *Link) CanSendDuplicate(standby *Link, lag, now time.Duration) bool {
 	if r.uplink.duplicateBytes >= windowBytes {
 		return false
 	}
-	isSufficient := r.deliversAloneWithin(0, max(sufficientTime-lag, BudgetTime), now)
-	return isSufficient || standby.missesDeadline(r, lag, now)
+	neededBytes := max(
+		subtractSaturating(r.getWireBacklogBytes(), r.uplink.unansweredBytes),
+		subtractSaturating(others.exposedWireBytes, others.unansweredBytes),
+	)
+	minLag := max(lag-lagError, 0)
+	isSufficient := r.deliversWithin(neededBytes, max(sufficientTime-minLag, BudgetTime), now)
+	return isSufficient || isStandbyLate()
 }
 
 // SharesUplinkWithDuplicates reports whether any link of the node has duplicates in flight.
@@ -141,9 +154,19 @@ func (l *Link) IsStalled(now time.Duration) bool {
 		!slices.ContainsFunc(l.region.otherRegions, isDeliveringEarlierBatches)
 }
 
+// GetUplinkBytes returns the log bytes that all remote regions have confirmed.
+func (n *Node) GetUplinkBytes() (byteCount uint64) {
+	for _, region := range n.regions {
+		if !region.uplink.isLocal {
+			byteCount += region.uplink.meter.confirmedBytes
+		}
+	}
+	return byteCount
+}
+
 // uplinkLoad is the sum over a set of remote regions.
 type uplinkLoad struct {
-	backlogBytes, exposedBytes, exposedWireBytes, creditBytes uint64
+	backlogBytes, exposedBytes, exposedWireBytes, creditBytes, unansweredBytes uint64
 	// bytesPerSecond is the rate on the wire.
 	bytesPerSecond, logBytesPerSecond float64
 }
@@ -154,6 +177,7 @@ func (r *Region) sumOtherRegions() (load uplinkLoad) {
 			load.backlogBytes += other.getBacklogBytes()
 			load.exposedBytes += other.load.ExposedBytes
 			load.exposedWireBytes += r.countExposedBytes(&other.account, unitWire)
+			load.unansweredBytes += other.uplink.unansweredBytes
 			load.creditBytes += r.getCreditBytes(&other.account)
 			load.bytesPerSecond += other.getSustainedRate()
 			load.logBytesPerSecond += other.logRates.getSustainedRate()
@@ -184,15 +208,22 @@ func (r *Region) hasSpareTime(addedBytes uint64, lag time.Duration) bool {
 // deliversAloneWithin reports whether the region delivers the node's exposed bytes and addedBytes
 // within duration. On a shared bottleneck, its measured rate is what the standby's bytes have left.
 func (r *Region) deliversAloneWithin(addedBytes uint64, duration, now time.Duration) bool {
-	backlogBytes := subtractSaturating(r.getBacklogBytes(), r.getCreditBytes(&r.account))
-	neededBytes := max(backlogBytes, r.sumOtherRegions().exposedWireBytes) + addedBytes
-	return float64(neededBytes) <= r.uplink.wireMeter.getMinRate(now)*duration.Seconds()
+	neededBytes := max(r.getWireBacklogBytes(), r.sumOtherRegions().exposedWireBytes) + addedBytes
+	return r.deliversWithin(neededBytes, duration, now)
 }
 
-// missesDeadline reports whether the link's region will deliver its backlog too late, even with
-// the bandwidth that witnessRegion has used. The duplicates could otherwise justify themselves.
-func (l *Link) missesDeadline(witnessRegion *Region, lag, now time.Duration) bool {
-	own, witness := &l.region.uplink.meter, &witnessRegion.uplink.meter
+func (r *Region) deliversWithin(wireBytes uint64, duration, now time.Duration) bool {
+	return float64(wireBytes) <= r.uplink.wireMeter.getMinRate(now)*duration.Seconds()
+}
+
+func (r *Region) getWireBacklogBytes() uint64 {
+	return subtractSaturating(r.getBacklogBytes(), r.getCreditBytes(&r.account))
+}
+
+// MissesDeadline reports whether the link's region will deliver its backlog too late, even with
+// the bandwidth that witnessLink's region has used. The duplicates could otherwise justify themselves.
+func (l *Link) MissesDeadline(witnessLink *Link, lag, now time.Duration) bool {
+	own, witness := &l.region.uplink.meter, &witnessLink.region.uplink.meter
 	markIndex := own.findOldestMark(now - lag + l.roundTrip) // The link may have been idle before.
 	if markIndex < recentMarkIndex {
 		return false
@@ -204,7 +235,7 @@ func (l *Link) missesDeadline(witnessRegion *Region, lag, now time.Duration) boo
 	recentBytes, recentTime := own.getSample(recentMarkIndex, now)
 	bytesPerSecond := min(
 		float64(ownBytes+witnessBytes+errorBytes)/sampleTime.Seconds(),
-		float64(maxShareFactor*recentBytes+errorBytes)/recentTime.Seconds(),
+		float64(MaxShareFactor*recentBytes+errorBytes)/recentTime.Seconds(),
 	)
 	return float64(backlogBytes) > bytesPerSecond*(LossWindow-lag).Seconds()
 }

@@ -70,7 +70,8 @@ func (m *uplinkModel) runHedge(duration time.Duration) time.Duration {
 		}
 		m.updateShares()
 		lag := m.now - m.fallTime
-		for m.witness.load.UnsentBytes > 0 && m.witness.CanSendDuplicate(m.standby.Link, lag, m.now) {
+		isStandbyLate := func() bool { return m.standby.MissesDeadline(m.witness.Link, lag, m.now) }
+		for m.witness.load.UnsentBytes > 0 && m.witness.CanSendDuplicate(isStandbyLate, lag, 0, m.now) {
 			m.witness.RecordDuplicate(uplinkBatchBytes, lag, m.now)
 			m.sendBatch(m.witness)
 			m.updateShares()
@@ -148,5 +149,31 @@ func TestDuplicatesToADeadWitnessDoNotStopTheRepliesOfAHealthyStandby(t *testing
 	}
 	if !m.standby.CanAcknowledgeBesideDuplicates(writeBytes, false, 0, m.now) {
 		t.Errorf("a write waits although the standby has confirmedBytes=%d", m.standby.GetConfirmedBytes())
+	}
+}
+
+func TestLinkIsNotStalledBehindEarlierBatches(t *testing.T) {
+	const sendTime, silenceEndTime = time.Minute, time.Minute + 2*StallTimeout
+	for name, test := range map[string]struct {
+		otherRegion                     string
+		otherSendTime, confirmationTime time.Duration
+		isStalled                       bool
+	}{
+		"earlier batch, same region":  {"north", sendTime - 1, silenceEndTime, false},
+		"earlier batch, other region": {"west", sendTime - 1, silenceEndTime, false},
+		"earlier batch, home region":  {"east", sendTime - 1, silenceEndTime, true},
+		"later batch":                 {"west", sendTime + 1, silenceEndTime, true},
+		"old confirmation":            {"west", sendTime - 1, silenceEndTime - StallTimeout, true},
+	} {
+		var node Node
+		silent := newLinkModel(node.GetRegion("north"), uplinkFallRate)
+		other := newLinkModel(node.GetRegion(test.otherRegion), uplinkFallRate)
+		node.RecordTick("east", sendTime-time.Second)
+		silent.RecordBatch(uplinkBatchBytes, sendTime)
+		other.RecordBatch(uplinkBatchBytes, test.otherSendTime)
+		other.RecordConfirmation(uplinkBatchBytes, other.path, test.confirmationTime)
+		if actual := silent.IsStalled(silenceEndTime); actual != test.isStalled {
+			t.Errorf("%s: IsStalled=%t, expected %t", name, actual, test.isStalled)
+		}
 	}
 }

@@ -387,8 +387,8 @@
   test: TestOwnerWithoutMirrorSuppliesItsTailWithoutAController
   edits:
     - file: internal/replication/unregistered_tail.go
-      old: "if !isSilent {"
-      new: "if true || !isSilent {"
+      old: "if !isSilent || !isDue {"
+      new: "if true || !isSilent || !isDue {"
 - name: unregistered-owner-seals
   rule: The offer of an unregistered store, which may be a copy, seals nothing
   test: TestUnsealedFollowerOnlyBuffersTheTailOfAnUnregisteredOwner
@@ -1860,12 +1860,15 @@
       old: "s != nil && s.peer.sender.flow.IsBudgetContended("
       new: "false && s.peer.sender.flow.IsBudgetContended("
 - name: new-owner-duplicates-a-timely-tail
-  rule: A new owner sends no inherited log to the other region while its recipient's fetch is timely
+  rule: A new owner limits its inherited log for the other region while its recipient's fetch is timely
   test: TestLossWindowHoldsThroughARestartOnASharedUplink
   edits:
     - file: internal/replication/held_replies.go
       old: "isDuplicate && o.isTailFetchTimely("
       new: "false && o.isTailFetchTimely("
+    - file: internal/replication/duplicates.go
+      old: "isNextForStandby = o.confirmed < o.fork"
+      new: "isNextForStandby = false"
 - name: reply-limit-not-stored
   rule: A restarted owner knows which replies it has held back
   test: TestLossWindowHoldsThroughEachInterruptionWithoutAMirrorsReport

@@ -33,7 +33,7 @@
   test: TestWitnessDeliversTheBacklogOfASlowerStandby
   edits:
     - file: internal/replication/flow/uplink.go
-      old: " || standby.missesDeadline(r, lag, now)"
+      old: " || isStandbyLate()"
       new: ""
 - name: unanswered-log-delays-another-regions-fetch
   rule: A new owner's unanswered records wait for the timely tail fetch of any region
@@ -49,3 +49,26 @@
     - file: internal/replication/held_replies.go
       old: "case max(next, o.confirmed+1) > o.appended:"
       new: "case next > o.appended || next <= o.confirmed:"
+- name: queued-link-ends-a-drain
+  rule: A drain continues while its link is silent behind earlier batches
+  test: TestLossWindowHoldsThroughATerminationOnASharedUplink
+  edits:
+    - file: internal/replication/log_drain.go
+      old: "!s.peer.sender.flow.IsStalled(now)"
+      new: "s.peer.sender.flow.GetSilence(now) < flow.StallTimeout"
+- name: inherited-duplicates-justify-themselves
+  rule: A fetching standby is late only if it would be with the bandwidth of the new owner's streams
+  package: ./internal/replication
+  test: TestFetchNeedsDuplicatesOnlyIfItIsLateWithTheStreamsBandwidth
+  edits:
+    - file: internal/replication/tail_progress.go
+      old: "p.deliveredBytes+streamBytes,"
+      new: "p.deliveredBytes+0*streamBytes,"
+- name: tail-sample-spans-another-regions-fetch
+  rule: A region's rate is measured after the other regions' fetches
+  package: ./internal/replication
+  test: TestTailSampleBeginsAfterAnotherRegionsDelivery
+  edits:
+    - file: internal/replication/tail_progress.go
+      old: "if other != progress &&"
+      new: "if false && other != progress &&"
