@@ -50,9 +50,6 @@ func (e *Engine) acceptTailOffer(l *link, offer *wire.TailList) {
 				reply.FetchingGroupIds = append(reply.FetchingGroupIds, tail.GroupId)
 			}
 			tail.IsDuplicate = tail.IsDuplicate || g.isSupersededByOwner(l, tail)
-			if owner := e.peers[record.Owner.Node]; owner != nil && owner != l.peer && record.Epoch == tail.Epoch && owner.getSilence(e.getTime()) > 2*tickInterval {
-				e.closeLink(owner.accepted[LaneLog])
-			}
 			g.transfer.StartTailFetch(l.peer.name, tail, tailReceiver{g})
 		}
 	}
