@@ -85,7 +85,7 @@ It traced each record that left east as new, repeated or held. It had all eight 
 
 | Fault | Runs above 5 s before, and the worst | Afterwards |
 |---|---|---|
-| SIGTERM | 7, 5.9 s | @TERM@ |
+| SIGTERM | 7, 5.9 s | 0, 4.4 s |
 | Restart | 3, 6.9 s | 0, 4.9 s |
 | Pause | 19, 9.3 s | Not fixed |
 
