@@ -118,6 +118,16 @@ A throwaway build varied one cause at a time. Each figure is p99 over 3 s of com
 
 On three shared cores, a backup of a 64 TiB volume with 65 MiB of data took 5 s and 71 MiB, since NBD needs a request for each 2 GiB. No volume with more than 4 GiB of data was tried.
 
+## The present window
+
+2 MiB in requests of 64 KiB, on an otherwise idle 32-core virtual machine, with 2 GiB to SeaweedFS on tmpfs, in three runs:
+
+| Full backup, MB/s | Increment of 8 KiB pages | Restore | Export | Commit p99 alone; during backups, ms |
+|---|---|---|---|---|
+| 322; 423; 398 | 56; 60; 46 | 216; 305; 283 | 240; 1,302; 1,413 | 1.4, 1.5, 1.3; 5.2, 4.7, 4.6 |
+
+Earlier builds gave 505 to 569 MB/s and a p99 of 7.5 to 8.8 ms with requests of 256 KiB, and 163 to 254 MB/s and 4.7 to 6.1 ms with a window of 384 KiB. Their p99 alone was 2.1 to 2.5 ms.
+
 ## Not built
 
 Policies, workers, the role `backup`, expiry, object lock, and the comparison of a backup with its snapshot. A backup's reads count against the volume's limits. A layer that is corrupt but has its size is inherited by later backups until `verify` finds it.

@@ -51,3 +51,5 @@ With 0.6.0's features, one run on a machine with a load average of up to 130 sho
 
 - `TestFleetStaysEvenThroughFailoverAndFailback` takes 59 s, and had not ended after 23 minutes under the race detector, by when its package used 48 GB. The coordinator's model has one thread, like the simulation, so it now runs without the detector. The controller's tests and the end-to-end tests still run the coordinator under it.
 - 45 end-to-end tests take a minute or more, the longest 260 s. They started in the order of their files. A free slot now goes to the waiting test with the longest recorded duration.
+
+With both changes, `.ci/run` took 1,475 s from a fresh clone on a quiet machine: 1,291 s for the end-to-end tests, and 1,222 s for the simulation at its lower priority. The end-to-end tests are bound by their eight slots, while about 40% of the CPU time was idle in one sample near the end.

@@ -7,6 +7,14 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
+// measureOnLeadersClock returns the duration of step on the clock that times rebuild_delay, whose
+// rate differs from true by up to 10%.
+func (c *scenario) measureOnLeadersClock(step func()) time.Duration {
+	startTime, clockRate := c.now, c.quorum.leader.clockRate
+	step()
+	return time.Duration(float64(c.now-startTime) * clockRate)
+}
+
 func TestMirrorRebuildDelayOutlastsLeaderAndEpoch(t *testing.T) {
 	t.Parallel()
 	for name, interrupt := range map[string]func(*reuseScenario){
@@ -16,11 +24,11 @@ func TestMirrorRebuildDelayOutlastsLeaderAndEpoch(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runReuseScenario(t, 3, func(c *reuseScenario) {
 				c.cluster.Timeouts.RebuildDelay = shortRebuildDelay
-				powerOn, failureTime := c.powerOffNode(c.mirror), c.now
-				c.changeBlocks()
-				interrupt(c)
-				c.waitUntilReplaced(c.mirror, wire.Role_ROLE_MIRROR)
-				if delay := c.now - failureTime; (delay - shortRebuildDelay).Abs() > 10*time.Second {
+				powerOn := c.powerOffNode(c.mirror)
+				delay := c.measureOnLeadersClock(c.changeBlocks)
+				delay += c.measureOnLeadersClock(func() { interrupt(c) })
+				delay += c.measureOnLeadersClock(func() { c.waitUntilReplaced(c.mirror, wire.Role_ROLE_MIRROR) })
+				if (delay - shortRebuildDelay).Abs() > 10*time.Second {
 					c.reportFailure("the rebuild began after %s, expected %s", delay, shortRebuildDelay)
 				}
 				powerOn()
