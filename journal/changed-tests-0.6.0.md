@@ -76,3 +76,7 @@ No test was deleted.
 | `TestSmallCommitTakesOneRoundOfWrites`, `TestFrameCopiesOnlyMisalignedData`, `FuzzDecodeSuperblock`, the two tests of `followerCommit` | New parameters and names | The same assertions |
 | The simulation's `ENOSPC` check | It also observes a store's fill when the process ends | It accepts `ENOSPC` for longer, but only from a store that really was full until then |
 | The even random seeds | Their disks have overlapping writes | The same checks, and two more required paths. The odd seeds keep the blocking commits |
+
+## The delay of a mirror's rebuild
+
+`TestMirrorRebuildDelayOutlastsLeaderAndEpoch` compared true time with a timer on the leader's clock. With leaders at a rate of 0.9, 51.2 s were 46.1 s on their clocks, of which 4 s were the absence since the last checkpoint. It now measures on those clocks, with the same tolerance, cases and seeds. It is as strict: it fails if the absence is not saved (60.2 s), and if a new epoch resets it (60.9 s).
